@@ -236,6 +236,56 @@ def test_and_from_one_whose_program_hangs_beyond_its_limit(plant, stack):
     assert "--time-limit" in holder.stderr.read() and holder.wait(PATIENCE_S) == 1
 
 
+@pytest.mark.parametrize("batch", ["1", "10"])
+def test_heartbeats_do_not_put_off_that_limit(plant, stack, batch):
+    send(plant, 1)
+    script = """import json, sys, time
+print(next(filter(None, (json.loads(line).get("mark") for line in sys.stdin))), flush=True)
+time.sleep(1000)"""
+    options = ["--as", "scada", "--exclusive", "--json", "--heartbeats", "--follow", "--batch", batch]
+    words = command(plant, *options, "--time-limit", "3", "--exec", sys.executable, "-c", script)
+    holder = start(stack, words, stderr=subprocess.PIPE, text=True)
+    eventually(lambda: standing(plant).confirmed_through == 1)
+    time.sleep(1)
+    send(plant, 1)
+    assert holder.wait(PATIENCE_S) == 1 and "--time-limit" in holder.stderr.read()
+
+
+def test_that_limit_ends_a_program_that_outlasts_its_input(plant, stack):
+    send(plant, 1)
+    holder = gateway(stack, plant, "cut -f1; sleep 1000", "--time-limit", "3")
+    assert (holder.wait(PATIENCE_S), standing(plant).confirmed_through) == (1, 1)
+
+
+def test_a_program_that_dies_ends_the_lease_though_its_helper_has_its_output(plant, stack):
+    send(plant, 1)
+    holder = gateway(stack, plant, 'read -r mark _; sleep 100 & echo "$mark"; exit 3', "--follow")
+    assert (holder.wait(PATIENCE_S), standing(plant).confirmed_through) == (1, 1)
+    assert "has failed" in holder.stderr.read()
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGHUP])
+def test_a_signal_reaches_the_program_and_the_lease_lasts_until_that_is_done(plant, stack, how):
+    send(plant, 2)
+    script = 'trap "echo signalled >&2" TERM HUP; read -r mark _; sleep 10 & echo working >&2; wait; sleep 3; echo $mark'
+    holder = gateway(stack, plant, script, "--follow")
+    await_words(holder, "working")
+    holder.send_signal(how)
+    assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"2:")
+    assert holder.wait(PATIENCE_S) == -how and "signalled" in holder.stderr.read()
+
+
+def test_a_signal_that_is_ignored_stays_so(plant, stack):
+    words = command(plant, *EXCLUSIVE, "--follow", "--exec", "sh", "-c", "while read -r mark _; do echo $mark; done")
+    holder = start(stack, ["nohup", *words], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    for count in [1, 2]:
+        send(plant, 1)
+        eventually(lambda count=count: standing(plant).confirmed_through == count)
+        holder.send_signal(signal.SIGHUP)
+        time.sleep(0.2)
+    assert holder.poll() is None
+
+
 def test_and_from_one_that_is_frozen_behind_a_socket(plant, stack):
     """Node.js gives its children a socket. The read refuses that, unless the program is its own child."""
     send(plant, 2)

@@ -163,6 +163,7 @@ impl<'a> Delivery<'a> {
     fn note_given(&mut self, offer: &Offer) {
         self.offered_bytes -= offer.line.len();
         self.has_had_heartbeat = offer.message.is_none();
+        self.answers.iter().for_each(|answers| answers.set_awaited(false));
         self.last = offer.message.as_ref().map(|it| it.position).or(self.last);
     }
 
@@ -172,6 +173,7 @@ impl<'a> Delivery<'a> {
             self.note_heartbeat(heartbeat)?;
         }
         let has_messages = !self.waiting.is_empty() || self.offered.iter().any(|it| it.message.is_some());
+        self.answers.iter().for_each(|answers| answers.set_awaited(has_messages));
         if self.options.exclusive && has_messages && !self.reader.has_lease() {
             self.hand_back()?;
         } else if self.time_left().is_zero() || !self.offered.is_empty() && self.output.has_signal() {
@@ -355,6 +357,7 @@ impl<'a> Delivery<'a> {
     /// Says whether the program is still there.
     async fn await_event(&mut self) -> Result<bool> {
         self.stay = None;
+        self.answers.iter().for_each(|answers| answers.set_awaited(false));
         if let Some(next) = unconstrained(self.reader.next_event()).now_or_never() {
             return self.note_event(next).map(|()| true);
         }

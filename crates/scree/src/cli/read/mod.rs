@@ -5,6 +5,7 @@ mod delivery;
 mod format;
 mod pipe;
 mod program;
+mod signals;
 
 use std::ffi::OsString;
 use std::time::{Duration, Instant};
@@ -88,7 +89,7 @@ pub struct Read {
     /// The program acts at once on up to so many lines. Otherwise it gets those that can go out of date singly
     #[arg(long, value_name = "LINES", value_parser = clap::value_parser!(u16).range(1..))]
     batch: Option<u16>,
-    /// Kill the program and fail if it owes a mark for so long, so that a standby takes over
+    /// Kill the program and fail if it keeps the read waiting for so long, so that a standby takes over
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds, requires = "exec")]
     time_limit: Option<Duration>,
     /// Run this program, with all further words as its arguments, and give it the lines. It prints the mark of each
@@ -114,7 +115,7 @@ impl Read {
         whole_lines::check_start()?;
         let channel = self.tls.connect(&self.at).await?;
         let program = (!self.exec.is_empty()).then(|| Program::start(&self, channel.clone())).transpose()?;
-        let mut output = Output::of_stdout()?;
+        let mut output = Output::of_stdout(program.is_some())?;
         if self.is_all_paced() || self.max_age.is_some() {
             output.check_withdrawal()?;
         }

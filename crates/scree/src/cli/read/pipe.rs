@@ -15,12 +15,11 @@ use rustix::param::page_size;
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use rustix::stdio::dup2_stdout;
 
+use super::signals::ENDING;
 use crate::cli::whole_lines::{self, LOOK_GAP_MAX, Looks, is_closed, kind_of, pipe_room};
 
 /// The most that Linux grants by default.
 const BATCH_PIPE_BYTES: usize = 1 << 20;
-/// These would leave a line in the pipe that nobody answers for.
-const ENDING_SIGNALS: [Signal; 5] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM, Signal::SIGTSTP];
 const NO_WITHDRAWAL: &str = "lines that can go out of date cannot be taken back from a socket, or from another user's \
     pipe. Use `--exec` for a program that acts on them, or `| cat` for one that only keeps a record";
 
@@ -36,18 +35,21 @@ struct Pipe {
     /// It is neither end. A read end would hide that the program has gone, and a write end that the lines have ended.
     path: Option<OwnedFd>,
     usual_size: usize,
-    /// Readable while one of [`ENDING_SIGNALS`] is held back.
+    /// These would leave a line in the pipe that nobody answers for.
+    fatal: SigSet,
+    /// Readable while one of those is held back.
     signals: SignalFd,
     holds_signals: bool,
 }
 
 impl Output {
-    pub fn of_stdout() -> Result<Output> {
+    pub fn of_stdout(are_signals_caught: bool) -> Result<Output> {
         let stdout = io::stdout();
         let pipe = fcntl_getpipe_size(&stdout).ok().map(|usual_size| {
             let path = open("/proc/self/fd/1", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-            let signals = SignalFd::with_flags(&SigSet::from_iter(ENDING_SIGNALS), SfdFlags::SFD_CLOEXEC)?;
-            anyhow::Ok(Pipe { path, usual_size, signals, holds_signals: false })
+            let fatal = SigSet::from_iter(ENDING.into_iter().filter(|_| !are_signals_caught).chain([Signal::SIGTSTP]));
+            let signals = SignalFd::with_flags(&fatal, SfdFlags::SFD_CLOEXEC)?;
+            anyhow::Ok(Pipe { path, usual_size, fatal, signals, holds_signals: false })
         });
         let is_socket = kind_of(&stdout)? == FileType::Socket;
         Ok(Output { stdout, pipe: pipe.transpose()?, is_socket, looks: Looks::default() })
@@ -121,8 +123,7 @@ impl Output {
     pub fn hold_signals(&mut self, holds: bool) -> nix::Result<()> {
         let Some(pipe) = self.pipe.as_mut().filter(|pipe| pipe.holds_signals != holds) else { return Ok(()) };
         pipe.holds_signals = holds;
-        let signals = SigSet::from_iter(ENDING_SIGNALS);
-        if holds { signals.thread_block() } else { signals.thread_unblock() }
+        if holds { pipe.fatal.thread_block() } else { pipe.fatal.thread_unblock() }
     }
 
     pub fn has_signal(&self) -> bool {

@@ -2,22 +2,25 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::OptionFuture;
-use rustix::process::{Pid, Signal, kill_process_group};
+use futures_util::future::{OptionFuture, maybe_done};
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
 use rustix::stdio::dup2_stdout;
 use scree_api::v1::ReadRequest;
-use scree_api::{Channel, Reader};
+use scree_api::{Channel, LEASE, Reader};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 
+use super::signals::{catch, end_by};
 use super::{Read, refused};
 use crate::cli::place::Place;
 use crate::cli::say;
@@ -27,6 +30,8 @@ pub const UNANSWERED_MAX: usize = 1 << 16;
 /// Any mark is far shorter.
 const ANSWER_BYTES_MAX: u64 = 1 << 10;
 const LIMIT_CHECK_GAP: Duration = Duration::from_millis(20);
+/// Something that the program has started may keep its output open for good.
+const LAST_ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
 
 pub struct Program {
     answers: Answers,
@@ -41,9 +46,19 @@ pub struct Answers(watch::Sender<Debt>);
 #[derive(Default)]
 struct Debt {
     marks: VecDeque<String>,
-    /// When the program last answered, or got a line while it had none.
+    /// Whether a message waits for the program, or the read for its exit.
+    is_awaited: bool,
+    /// When the program last answered, or last had nothing to do.
     since: Option<Instant>,
     is_over: bool,
+    /// The one that has ended the read.
+    signal: Option<Signal>,
+}
+
+impl Debt {
+    fn is_due(&self) -> bool {
+        self.is_awaited || !self.marks.is_empty()
+    }
 }
 
 impl Program {
@@ -57,10 +72,18 @@ impl Program {
         // The last run may have ended before it had confirmed what this one goes on after.
         let opening = options.after.clone().filter(|it| it.mark.is_some()).map(|it| Place { token: None, ..it });
         let (answers, (done, to_confirm)) = (Answers::default(), watch::channel(opening));
+        let group =
+            child.id().and_then(|id| id.try_into().ok()).map(Pid::from_raw).expect("it has not been waited for");
+        // No signal reaches that group by itself. The lease lasts until the exit, or a standby would work beside it.
+        let debt = answers.clone();
+        catch(move |signal| {
+            debt.0.send_modify(|debt| (debt.signal, debt.is_over) = (Some(signal), true));
+            killpg(group, signal).and_then(|()| killpg(group, Signal::SIGCONT)).ok();
+        })?;
         let (debt, reader, time_limit) = (answers.clone(), options.reader.clone(), options.time_limit);
         let supervision = tokio::spawn(async move {
             let work = async {
-                let outcome = supervise(child, &debt, done, time_limit).await;
+                let outcome = supervise(child, group, &debt, done, time_limit).await;
                 debt.end();
                 outcome
             };
@@ -68,8 +91,21 @@ impl Program {
                 let outcome = OptionFuture::from(reader.map(|reader| confirm(channel, reader, to_confirm))).await;
                 outcome.unwrap_or(Ok(())).inspect_err(|_| debt.end())
             };
-            let (work, confirmations) = tokio::join!(work, confirmations);
-            work.and(confirmations)
+            let (mut work, mut confirmations) = (pin!(work), pin!(maybe_done(confirmations)));
+            let work = tokio::select! {
+                work = &mut work => work,
+                () = &mut confirmations => work.await,
+            };
+            // The receiver may be away for good, and a signal has to end the read all the same.
+            let signalled = async {
+                debt.await_signal().await;
+                sleep(LEASE).await;
+            };
+            tokio::select! {
+                () = &mut confirmations => {}
+                () = signalled => {}
+            }
+            work.and(confirmations.take_output().context("the program's last mark is not confirmed")?)
         });
         Ok(Program { answers, supervision })
     }
@@ -80,7 +116,14 @@ impl Program {
 
     /// Waits until it has exited, and its answers are confirmed. Its input must be closed.
     pub async fn finish(self) -> Result<()> {
-        self.supervision.await??;
+        self.answers.set_awaited(true);
+        let outcome = self.supervision.await?;
+        let signal = self.answers.0.borrow().signal;
+        if let Some(signal) = signal {
+            outcome.as_ref().inspect_err(|error| say(&format!("{error:#}"))).ok();
+            end_by(signal)?;
+        }
+        outcome?;
         match self.answers.0.borrow().marks.front() {
             Some(mark) => bail!("the program has exited without printing the mark {mark}"),
             None => Ok(()),
@@ -100,9 +143,19 @@ impl Answers {
 
     /// Before their lines are printed.
     pub fn expect(&self, marks: Vec<String>) {
+        self.change(|debt| debt.marks.extend(marks));
+    }
+
+    /// The time limit also runs while a message waits behind a heartbeat, or is taken back and offered again.
+    pub fn set_awaited(&self, is_awaited: bool) {
+        self.change(|debt| debt.is_awaited = is_awaited);
+    }
+
+    /// Wakes nobody.
+    fn change(&self, change: impl FnOnce(&mut Debt)) {
         self.0.send_if_modified(|debt| {
-            debt.since = debt.since.filter(|_| !debt.marks.is_empty()).or_else(|| Some(Instant::now()));
-            debt.marks.extend(marks);
+            debt.since = debt.since.filter(|_| debt.is_due()).or_else(|| Some(Instant::now()));
+            change(debt);
             false
         });
     }
@@ -130,13 +183,17 @@ impl Answers {
         self.0.send_modify(|debt| debt.is_over = true);
     }
 
-    /// Gives the mark that has been owed for that long.
+    async fn await_signal(&self) {
+        self.0.subscribe().wait_for(|debt| debt.signal.is_some()).await.ok();
+    }
+
+    /// Says what the program has not done for that long.
     async fn await_overdue(&self, limit: Duration) -> String {
         loop {
             sleep(LIMIT_CHECK_GAP).await;
             let debt = self.0.borrow();
-            if let Some(mark) = debt.marks.front().filter(|_| debt.since.is_some_and(|it| it.elapsed() > limit)) {
-                return mark.clone();
+            if debt.is_due() && debt.since.is_some_and(|it| it.elapsed() > limit) {
+                return debt.marks.front().map_or("gone on".into(), |mark| format!("printed the mark {mark}"));
             }
         }
     }
@@ -144,13 +201,13 @@ impl Answers {
 
 async fn supervise(
     mut child: Child,
+    group: Pid,
     answers: &Answers,
     done: watch::Sender<Option<Place>>,
     limit: Option<Duration>,
 ) -> Result<()> {
-    let group = child.id().and_then(|id| Pid::from_raw(id.try_into().ok()?)).expect("it has not been waited for");
     let mut output = BufReader::new(child.stdout.take().expect("it is piped"));
-    let work = async {
+    let mut answering = pin!(async {
         let mut line = Vec::new();
         while (&mut output).take(ANSWER_BYTES_MAX).read_until(b'\n', &mut line).await? > 0 {
             let mark = String::from_utf8_lossy(line.trim_ascii()).into_owned();
@@ -163,17 +220,23 @@ async fn supervise(
             line.clear();
         }
         answers.end();
-        Ok(child.wait().await?)
+        Ok(())
+    });
+    let work = async {
+        let status = tokio::select! {
+            answered = &mut answering => answered.map(|()| child.wait())?.await?,
+            status = child.wait() => timeout(LAST_ANSWER_WAIT_MAX, answering).await.unwrap_or(Ok(())).and(Ok(status?))?,
+        };
+        ensure!(status.success(), "the program has failed ({status})");
+        Ok(())
     };
     let outcome = tokio::select! {
         outcome = work => outcome,
-        Some(mark) = OptionFuture::from(limit.map(|limit| answers.await_overdue(limit))) => {
-            Err(anyhow::anyhow!("the program has not printed the mark {mark} within `--time-limit`, and is killed"))
+        Some(deed) = OptionFuture::from(limit.map(|limit| answers.await_overdue(limit))) => {
+            Err(anyhow::anyhow!("the program has not {deed} within `--time-limit`, and is killed"))
         }
     };
-    let status = outcome.inspect_err(|_| _ = kill_process_group(group, Signal::KILL))?;
-    ensure!(status.success(), "the program has failed ({status})");
-    Ok(())
+    outcome.inspect_err(|_| _ = killpg(group, Signal::SIGKILL))
 }
 
 /// Each confirmation takes a sync, so it is of the latest mark only.
