@@ -217,6 +217,28 @@ def test_a_standby_may_confirm_what_it_had_done_before_it_began(plant):
     assert first_position(plant) == 2
 
 
+def test_work_that_was_fenced_is_not_confirmed_under_the_next_lease(plant, stack):
+    """The first batch of the new lease has that position too, but the program has not had it again."""
+    program = """
+import os, signal, sys, scree
+reader = scree.Reader(sys.argv[1], name="scada", exclusive=True)
+print([next(reader).position for _ in range(3)], flush=True)
+os.kill(os.getpid(), signal.SIGSTOP)
+print(next(reader).position, flush=True)
+try:
+    reader.confirm("scada", 3)
+except scree.Displaced:
+    print("displaced", next(reader).position, flush=True)
+"""
+    send(plant, 9)
+    first = start(stack, [sys.executable, "-c", program, plant.receiver_api], stdout=subprocess.PIPE, text=True)
+    stack.callback(first.kill)
+    assert first.stdout.readline() == "[1, 2, 3]\n"
+    assert first_position(plant) == 1
+    first.send_signal(signal.SIGCONT)
+    assert first.stdout.read() == "1\ndisplaced 2\n"
+
+
 def test_heartbeats_do_not_wait_behind_messages(plant):
     send(plant, 3)
     beats = []
@@ -237,12 +259,15 @@ def test_an_exit_in_the_heartbeats_callback_ends_the_iteration(plant):
 
 
 # See journal/bugs/restored-receiver-has-two-holders.md.
-UNSEEN = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="no disk knows of the takeover")
+UNSEEN = pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="nobody who is left knows of the takeover")
 
 
-@pytest.mark.parametrize(("position", "is_cut_off"), [(2, False), (0, False), pytest.param(0, True, marks=UNSEEN)])
+@pytest.mark.parametrize(
+    ("position", "is_cut_off", "renews"),
+    [(2, False, False), (0, False, False), (0, True, True), pytest.param(0, True, False, marks=UNSEEN)],
+)
 def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder(
-    plant, stack, folder, position, is_cut_off
+    plant, stack, folder, position, is_cut_off, renews
 ):
     send(plant, 9)
     plain, disk = PlainReader(stack, plant), plant.path("receiver", "")
@@ -263,6 +288,9 @@ def test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_hold
     for node in ["receiver", "r0"] if is_cut_off else ["receiver"]:
         plant.start(stack, node)
     await_listener(plant.receiver_api)
+    if renews:
+        # No disk knows of the takeover, so only the successor's next renewal shows it.
+        eventually(lambda: PlainReader(stack, plant).confirm(fencing_token=successor) == grpc.StatusCode.ABORTED)
     with pytest.raises(grpc.RpcError, match=f"{position + 1} to 9 may have been confirmed"):
         PlainReader(stack, plant).lease(from_position=9, fencing_token=displaced, done_through=0)
 
