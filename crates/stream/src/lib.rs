@@ -69,7 +69,7 @@ pub use sender::{
 };
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, Store, allow_plain_clients, found, found_keeping,
-    is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
+    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, Store, VouchError, allow_plain_clients, found,
+    found_keeping, is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
 };
 pub use token::FencingToken;

@@ -36,12 +36,18 @@ pub struct Report {
     pub producers: usize,
     pub permanent_producers: usize,
     pub log_bytes: u64,
+    /// The part of that in which this end could not mend rot by itself. The file that is being written always counts.
+    pub bytes_without_parity: u64,
+    /// How many damaged files this process has mended from their parity.
+    pub mended_files: u64,
     /// This end needs nothing up to here, since it or the receiver has pruned it.
     pub pruned_through: u64,
     /// Saved positions that this end lacks, and is backfilling unless they are lost.
     pub missing: Spans,
     /// Those of them whose only copy, if there is one, is on a disk that fails to read it.
     pub unreadable: Spans,
+    /// Saved positions that only files have which nothing ties to the stream. They wait for an operator.
+    pub unproven: Spans,
     /// Saved positions that both ends lack, and that the receiver was to keep. Of those that only the far end
     /// misses, this has the first span.
     pub lost: Spans,
