@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import os
 import shutil
 import signal
@@ -342,6 +343,39 @@ def test_a_producer_with_nothing_to_send_is_told_that_its_bookmark_is_wrong(mesh
     assert resume("plant", true) == true
     with pytest.raises(scree.Refused, match="ALREADY_EXISTS"):
         resume("plant", other)
+
+
+def test_a_bookmark_at_the_last_number_is_refused_without_a_crash(plant):
+    program = f"""
+import scree
+for seq in [2**64 - 1, 2**64 - 2]:
+    producer = scree.Producer("{plant.sender_api}", "desk", after=scree.Bookmark(seq=seq))
+    for call in [lambda: producer.send(b"open"), producer.flush]:
+        try:
+            call()
+        except scree.Error as error:
+            print("a bug" in str(error))
+"""
+    assert run_python(program) == b"False\n" * 4
+
+
+def test_a_producers_limits_may_be_any_number(plant):
+    with scree.Producer(plant.sender_api, "desk", unsaved_max=math.inf, unsaved_bytes_max=1e6) as producer:
+        assert producer.submit(b"open").position(PATIENCE_S) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/attacking-the-receivers-fixes.md")
+def test_the_ticket_of_a_closed_producer_holds_no_file_descriptor(plant):
+    program = f"""
+import os, scree, time
+tickets = []
+for number in range(50):
+    with scree.Producer("{plant.sender_api}", f"desk-{{number}}") as producer:
+        tickets.append(producer.submit(b"open"))
+time.sleep(1)
+print(len(os.listdir("/proc/self/fd")))
+"""
+    assert int(run_python(program)) < 50
 
 
 def test_a_request_that_needs_the_whole_window_is_sent_in_parts(make_mesh, stack):

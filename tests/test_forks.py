@@ -62,6 +62,18 @@ def test_a_child_is_told_of_the_fork_and_its_parent_goes_on(stack, child, word):
     assert word in fork(stack, before="", child=child, after="use(producer, reader); producer.close(); reader.close()")
 
 
+@pytest.mark.parametrize("child", ["del producer, reader", "producer.close(); reader.close()", "sys.exit()"])
+def test_a_child_leaves_its_parents_connections_alone(stack, child):
+    """The parent would go on in any case, over new ones."""
+    before = """
+def connections():
+    ports = tuple(f":{int(address.partition(':')[2]):04X}" for address in sys.argv[1:])
+    return {row[1] for row in map(str.split, open("/proc/net/tcp")) if row[2].endswith(ports) and row[3] == "01"}
+first = connections()"""
+    after = "print('kept' if first and first <= connections() else 'cut')"
+    assert fork(stack, before=before, child=child, after=after).split()[-1] == "kept"
+
+
 def test_a_child_makes_its_own_clients_once_those_of_its_parent_are_closed(stack):
     assert fork(stack, before="producer.close(); reader.close()", child="use(*connect())", after="") == "works\n"
 

@@ -54,13 +54,15 @@ def await_line(pipe):
     assert select.select([pipe], [], [], PATIENCE_S)[0]
 
 
-def test_no_old_heartbeat_waits_in_a_pipe(plant, stack):
+# The line in the pipe is taken back at its expiry, which takes a moment. Those after it get no such grace.
+@pytest.mark.parametrize(("wait_s", "spared"), [(2, 1), (2.5, 0)])
+def test_no_old_heartbeat_waits_in_a_pipe(plant, stack, wait_s, spared):
     lines = follow(stack, plant, "--json", "--heartbeats").stdout
     eventually(lambda: json.loads(lines.readline())["heartbeat"]["sender_alive"])
     await_line(lines)
     kill(plant, "sender")
-    time.sleep(2.5)
-    assert not json.loads(lines.readline())["heartbeat"]["sender_alive"]
+    time.sleep(wait_s)
+    assert not any([json.loads(lines.readline())["heartbeat"]["sender_alive"] for _ in range(2)][spared:])
 
 
 def test_a_slow_program_gets_both_heartbeats_and_its_backlog(plant, stack):
@@ -70,13 +72,13 @@ def test_a_slow_program_gets_both_heartbeats_and_its_backlog(plant, stack):
     assert [it for it in got if it][:3] == [1, 2, 3] and None in got
 
 
-@pytest.mark.parametrize("options", [[], ["--batch", "50"]])
-def test_no_command_goes_stale_in_a_pipe(plant, stack, options):
+@pytest.mark.parametrize(("options", "wait_s", "spared"), [([], 2, 1), ([], 2.5, 0), (["--batch", "50"], 2.5, 0)])
+def test_no_command_goes_stale_in_a_pipe(plant, stack, options, wait_s, spared):
     lines = follow(stack, plant, "--json", *options).stdout
     send_commands_that_expire(plant, valid_for=2)
-    time.sleep(2.5)
+    time.sleep(wait_s)
     got = [json.loads(lines.readline()) for _ in range(20)]
-    assert [(it["position"], it["stale"]) for it in got] == [(position, True) for position in range(1, 21)]
+    assert [it["position"] for it in got] == list(range(1, 21)) and all(it["stale"] for it in got[spared:])
 
 
 def test_nor_does_one_grow_too_old_there(plant, stack):
@@ -319,6 +321,18 @@ def test_two_runs_carry_out_a_slow_command_once(plant, stack, folder):
     runs = [gateway(stack, plant, script) for _ in range(2)]
     assert [run.wait(PATIENCE_S) for run in runs] == [0, 0]
     assert (len((folder / "acts").read_text().split()), standing(plant).confirmed_through) == (1, 1)
+
+
+def test_a_restart_of_the_receiver_gives_a_child_no_line_twice(plant, stack, folder):
+    send(plant, 3)
+    script = f'while read -r mark _; do echo "$mark" >> {folder}/acts; echo working >&2; sleep 4; echo "$mark"; done'
+    read = gateway(stack, plant, script)
+    await_words(read, "working")
+    kill(plant, "receiver")
+    time.sleep(1.6)
+    plant.start(stack, "receiver")
+    assert read.wait(PATIENCE_S) == 0
+    assert [mark[:2] for mark in (folder / "acts").read_text().split()] == ["1:", "2:", "3:"]
 
 
 @pytest.mark.parametrize("batch", [1, 7])

@@ -1,5 +1,6 @@
 """Submits messages and sends them again, across refusals and restarts, until they are saved."""
 
+import sys
 import time
 import uuid
 from collections.abc import Callable, Sequence
@@ -47,7 +48,8 @@ class Producer:
         self.name = name
         start = after if first_seq is None else Bookmark(seq=first_seq - 1)
         encoded = None if start is None else start.SerializeToString()
-        self._native = _native.Producer(connect(address, tls), name, encoded, unsaved_max, unsaved_bytes_max)
+        messages_max, bytes_max = (int(min(limit, sys.maxsize)) for limit in (unsaved_max, unsaved_bytes_max))
+        self._native = _native.Producer(connect(address, tls), name, encoded, messages_max, bytes_max)
 
     @property
     def bookmark(self) -> Bookmark:

@@ -4,9 +4,13 @@ use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::{Notify, oneshot};
+use tonic::Code;
 
 use crate::ticket::Saved;
 use crate::{Draft, ProducerError};
+
+/// No producer gets this far. A damaged bookmark can, and the numbers after it could overflow.
+const SEQ_MAX: u64 = u64::MAX / 2;
 
 /// A message, and where its ticket's answer goes.
 pub(crate) type Queued = (Draft, Option<oneshot::Sender<Saved>>);
@@ -51,6 +55,10 @@ impl Intake {
         let mut state = self.state();
         if state.failure.is_some() {
             return Err(ProducerError::Stopped);
+        }
+        if state.last_seq >= SEQ_MAX {
+            let words = format!("no producer has sent {} messages, so the bookmark is wrong", state.last_seq);
+            return Err(ProducerError::Refused(Code::InvalidArgument, words));
         }
         if !self.has_room(&state) {
             return Ok(Err(queued));

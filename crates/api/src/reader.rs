@@ -197,6 +197,12 @@ impl Reader {
         self.feed.withheld = Some(rest);
     }
 
+    /// For a program that is sure to confirm all of the last batch that it does not hand back, or else to fail. That then
+    /// does not come again merely because the lease runs out and the receiver restarts.
+    pub fn answer_for_batch(&mut self) {
+        self.feed.in_hand = None;
+    }
+
     /// The newest heartbeat that [`Reader::next_event`] has not given, for a program that has no room for messages.
     pub fn take_heartbeat(&mut self) -> Result<Option<Heartbeat>, Status> {
         self.pulse.as_mut().and_then(|pulse| pulse.next().now_or_never()).transpose()

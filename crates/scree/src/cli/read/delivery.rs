@@ -378,7 +378,10 @@ impl<'a> Delivery<'a> {
 
     fn note_event(&mut self, next: Result<Option<Event>, Status>) -> Result<()> {
         match next {
-            Ok(Some(Event::Messages(messages))) => self.waiting = messages.into(),
+            Ok(Some(Event::Messages(messages))) => {
+                self.answers.iter().for_each(|_| self.reader.answer_for_batch());
+                self.waiting = messages.into();
+            }
             Ok(Some(Event::Heartbeat(heartbeat))) => self.note_heartbeat(heartbeat)?,
             Ok(Some(Event::Lease { from_position, .. })) => {
                 // What is still in the pipe came under the last lease. This one brings it again, or has to be asked to.
