@@ -97,6 +97,15 @@ def test_a_command_that_expires_while_the_program_is_busy_is_left_out(plant, sta
     assert lines.readline() == b"last\n"
 
 
+def test_a_line_is_taken_back_though_its_page_has_no_room_for_the_reads_own_words(plant, stack):
+    words = command(plant, "--follow", "--long")
+    lines = start(stack, words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        producer.send(b"x" * 4070, attributes=scree.attributes(valid_for=5))
+    time.sleep(5.5)
+    assert next(line for line in lines if line.startswith(b"1\t")).endswith(b"\tstale\n")
+
+
 def test_a_line_that_the_program_has_begun_stays_whole(plant, stack):
     pipe = follow(stack, plant, "--batch", "3").stdout.fileno()
     send_commands_that_expire(plant, valid_for=3, count=3)
@@ -323,10 +332,13 @@ def test_two_runs_carry_out_a_slow_command_once(plant, stack, folder):
     assert (len((folder / "acts").read_text().split()), standing(plant).confirmed_through) == (1, 1)
 
 
-def test_a_restart_of_the_receiver_gives_a_child_no_line_twice(plant, stack, folder):
+@pytest.mark.parametrize("is_child", [True, False])
+def test_a_restart_of_the_receiver_gives_a_lone_gateway_no_line_twice(plant, stack, folder, is_child):
     send(plant, 3)
     script = f'while read -r mark _; do echo "$mark" >> {folder}/acts; echo working >&2; sleep 4; echo "$mark"; done'
-    read = gateway(stack, plant, script)
+    confirm = f"{PROGRAMS}/scree confirm --at {plant.receiver_api} --as scada"
+    pipeline = ["sh", "-c", f"{shlex.join(map(str, command(plant, *EXCLUSIVE)))} | {script} | {confirm}"]
+    read = gateway(stack, plant, script) if is_child else start(stack, pipeline, stderr=subprocess.PIPE, text=True)
     await_words(read, "working")
     kill(plant, "receiver")
     time.sleep(1.6)

@@ -197,8 +197,8 @@ impl Reader {
         self.feed.withheld = Some(rest);
     }
 
-    /// For a program that is sure to confirm all of the last batch that it does not hand back, or else to fail. That then
-    /// does not come again merely because the lease runs out and the receiver restarts.
+    /// Keeps the last batch from coming again merely because the lease runs out and the receiver restarts. It is for a
+    /// program that confirms through another client, whose confirmation would race the repeat.
     pub fn answer_for_batch(&mut self) {
         self.feed.in_hand = None;
     }

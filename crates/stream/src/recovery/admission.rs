@@ -294,6 +294,13 @@ impl Meeting {
         })
     }
 
+    /// What a group's labels have seen up to `tip`, and may have been saved, if the log has other messages there. A backup
+    /// of an abandoned history can be the longer one, and then no end's output shows that.
+    pub fn replaced(&self, log: &Outline, terms: &Terms, tip: Tip) -> Option<Span> {
+        let first = log.first_lacked(tip)?.max(terms.reused?.first);
+        (!self.is_end_known() && first <= tip.position).then(|| Span::new(first, tip.position))
+    }
+
     /// Beside an anchor that has forgotten, the other may have been put back too. Only a running process rules that out.
     pub fn is_vouched_for(&self) -> bool {
         match (self.has_sender_forgotten(), self.has_receiver_forgotten()) {

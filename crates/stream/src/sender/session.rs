@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use scree_base::{BadSignature, Instant, NodeId, Signed, Verified};
+use scree_log::Span;
 
 use super::Sender;
 use super::backlog::Backlog;
@@ -637,6 +638,12 @@ impl Sender {
         ))
     }
 
+    fn replaced(&mut self, session_state: &SessionState, terms: &Terms) -> Option<Span> {
+        let tip = self.tenure.as_ref()?.lost_reach()?.tip;
+        let batches = self.backlog.history().batches.to_vec();
+        session_state.meeting.replaced(&outline(self.backlog.saved()?, &batches, session_state.far), terms, tip)
+    }
+
     fn open_session(&mut self, session_state: &SessionState, is_offered: bool) -> Result<Phase, Stop> {
         let (terms, SessionState { far, meeting, .. }) = (self.admit(session_state)?, session_state);
         let is_far_old = is_offered || far.has_gone_back || meeting.receiver.lineage.lags(meeting.sender.lineage);
@@ -654,7 +661,8 @@ impl Sender {
             let first = opening.first_to_keep(self.revision, meeting, &terms);
             self.unsynced_revision = first.or(self.unsynced_revision);
         }
-        terms.rolled_back.into_iter().for_each(|span| self.given_up.rolled_back.insert(span));
+        let rolled_back = terms.rolled_back.or_else(|| self.replaced(session_state, &terms));
+        rolled_back.into_iter().for_each(|span| self.given_up.rolled_back.insert(span));
         terms.unsaved_lost.into_iter().for_each(|span| self.given_up.unsaved_lost.insert(span));
         if self.is_cold() {
             self.anchoring.state.keep_rollback(meeting, &terms);

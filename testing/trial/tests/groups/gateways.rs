@@ -177,6 +177,24 @@ fn a_gateway_gets_again_what_a_second_rollback_brings_back() {
     }
 }
 
+#[test]
+fn the_status_names_what_a_longer_backup_of_an_abandoned_history_replaces() {
+    for seats in SEATS {
+        let plant = &mut Plant::new(seats);
+        for batches in [1, 5] {
+            (0..batches).for_each(|_| plant.work());
+            plant.back_up();
+        }
+        plant.suffer([Fate::Folders(0); 2]);
+        assert_eq!(plant.await_gateway(), Ok(()), "{seats:?}");
+        plant.work();
+        plant.suffer([Fate::Folders(1); 2]);
+        let named = plant.world.senders.report().unwrap().rolled_back;
+        assert!(named.gaps_in(scree_log::Span::new(3, 4)).is_empty(), "{seats:?}: {named:?}");
+        assert_eq!(plant.await_gateway(), Ok(()), "{seats:?}");
+    }
+}
+
 fn play(seed: u64) -> Result<(), String> {
     let dice = &mut Dice::seed_from_u64(seed);
     let seats = SEATS[seed as usize % SEATS.len()];

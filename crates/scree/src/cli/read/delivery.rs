@@ -379,7 +379,7 @@ impl<'a> Delivery<'a> {
     fn note_event(&mut self, next: Result<Option<Event>, Status>) -> Result<()> {
         match next {
             Ok(Some(Event::Messages(messages))) => {
-                self.answers.iter().for_each(|_| self.reader.answer_for_batch());
+                self.reader.answer_for_batch();
                 self.waiting = messages.into();
             }
             Ok(Some(Event::Heartbeat(heartbeat))) => self.note_heartbeat(heartbeat)?,

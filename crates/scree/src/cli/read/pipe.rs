@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{FileType, Mode, OFlags, open};
+use rustix::fs::{FileType, Mode, OFlags, fstat, open};
 use rustix::io::{Errno, ioctl_fionread, read};
 use rustix::param::page_size;
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
@@ -35,6 +35,8 @@ struct Pipe {
     /// It is neither end. A read end would hide that the program has gone, and a write end that the lines have ended.
     path: Option<OwnedFd>,
     usual_size: usize,
+    /// As after `2>&1`. A warning must not wait for room then, since no line is taken back meanwhile.
+    has_stderr: bool,
     /// These would leave a line in the pipe that nobody answers for.
     fatal: SigSet,
     /// Readable while one of those is held back.
@@ -49,7 +51,8 @@ impl Output {
             let path = open("/proc/self/fd/1", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
             let fatal = SigSet::from_iter(ENDING.into_iter().filter(|_| !are_signals_caught).chain([Signal::SIGTSTP]));
             let signals = SignalFd::with_flags(&fatal, SfdFlags::SFD_CLOEXEC)?;
-            anyhow::Ok(Pipe { path, usual_size, fatal, signals, holds_signals: false })
+            let [own, other] = [fstat(&stdout), fstat(io::stderr())].map(|it| it.map(|it| (it.st_dev, it.st_ino)));
+            anyhow::Ok(Pipe { path, usual_size, has_stderr: own == other, fatal, signals, holds_signals: false })
         });
         let is_socket = kind_of(&stdout)? == FileType::Socket;
         Ok(Output { stdout, pipe: pipe.transpose()?, is_socket, looks: Looks::default() })
@@ -77,12 +80,13 @@ impl Output {
     /// single page wakes its writer just when it is empty.
     pub fn make_room(&self, lines: Option<usize>) -> io::Result<usize> {
         let Some(pipe) = &self.pipe else { return Ok(usize::MAX) };
-        let wanted = lines.map_or(pipe.usual_size, |lines| if lines == 1 { page_size() } else { BATCH_PIPE_BYTES });
+        let size_for = |lines| if lines == 1 && !pipe.has_stderr { page_size() } else { BATCH_PIPE_BYTES };
+        let wanted = lines.map_or(pipe.usual_size, size_for);
         let mut size = fcntl_getpipe_size(&self.stdout)?;
         if size < wanted || size > wanted && lines.is_some() {
             size = fcntl_setpipe_size(&self.stdout, wanted).unwrap_or(size);
         }
-        Ok(pipe_room(size, self.held_bytes()?))
+        Ok(pipe_room(size, self.held_bytes()?) / if pipe.has_stderr { 2 } else { 1 })
     }
 
     /// Says whether anybody still reads.
