@@ -278,7 +278,9 @@ def test_a_program_that_dies_ends_the_lease_though_its_helper_has_its_output(pla
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGHUP])
 def test_a_signal_reaches_the_program_and_the_lease_lasts_until_that_is_done(plant, stack, how):
     send(plant, 2)
-    script = 'trap "echo signalled >&2" TERM HUP; read -r mark _; sleep 10 & echo working >&2; wait; sleep 3; echo $mark'
+    script = (
+        'trap "echo signalled >&2" TERM HUP; read -r mark _; sleep 10 & echo working >&2; wait; sleep 3; echo $mark'
+    )
     holder = gateway(stack, plant, script, "--follow")
     await_words(holder, "working")
     holder.send_signal(how)

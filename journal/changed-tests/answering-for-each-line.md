@@ -14,3 +14,6 @@ The changes are [the read's](../answering-for-each-line.md) and [the router's](.
 | SIGKILL in `test_a_read_that_is_terminated_leaves_only_whole_lines_in_a_file` | The kernel cuts the write | `test_a_line_that_sigkill_has_cut_has_no_newline_and_never_gets_one` |
 | the last line of `the_reset_after_a_rollback_has_no_lost_confirmation_repeated` in `plain/gateways.rs` | An exclusive read that nobody confirms now fails | It follows the stream, and expects the same position |
 | `corrupt_neighbours_cannot_get_an_honest_relay_suspected` in `testing/sim/tests/droppers.rs` | Mended | It no longer expects a panic, and also demands a set. The file's other tests now count sets too |
+
+**Checked by an independent test.** Two successors were weaker, since their extra 0.5 s also applied to the lines behind the first. `test_no_old_heartbeat...` and
+`test_no_command_goes_stale...` now play the old timing too. The others are as strict, or demand the refusal that replaces a wrong answer.

@@ -7,3 +7,6 @@
 | `a_reader_lags_from_when_its_next_message_came...` | The lag of a message from before the start is unknown, and not the 10 s since | That was the bug. |
 | `each_version_is_written_as_it_always_was` | A new digest for the stream | Its dialect has changed. |
 | The planted `anchors-are-ignored.patch` | Ported | Its line has changed. |
+
+**Checked by an independent test.** All are as strict. The sweep's operator knows what is kept even if the status names no rollback, and so
+[missed one that was silent](../attacking-the-receivers-fixes.md). That has a test of its own now.

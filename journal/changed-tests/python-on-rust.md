@@ -14,3 +14,6 @@
 | `python-clients-abort-behind-nginx.py` | mended | `test_python_clients_outlast_thousands_of_nginxs_error_pages`. It counts 5,000 pages, where the script waited 90 s for about 4,300 |
 | `test_no_thread_of_a_closed_client_is_left_at_a_fork` | it counted Python's threads by name | `test_no_thread_of_a_closed_client_is_left`, which counts the kernel's |
 | the second run in `tests/run`, with the oldest grpcio and protobuf | the package needs no grpcio | a second run with the oldest protobuf |
+
+**Checked by an independent test.** The successor of `test_a_forked_child_leaves_its_parents_reader_alone` was weaker, since a parent whose connection is cut goes on over a new one.
+`test_a_child_leaves_its_parents_connections_alone` now demands the same connections. A closed client's thread may now end a moment later, which no fork depends on. The others are as strict.

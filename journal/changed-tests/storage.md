@@ -15,3 +15,6 @@
 | The script `allow-behind-hangs-at-hole` | Its port, `a_read_that_may_be_behind_does_not_wait_for_ever_at_damage`, runs with `parity = false` | The script demands an error at one rotten byte, and now gets all 3,000 lines |
 | The trial's reader that `bears_losses` | It bears a refusal as unproven too | Those positions were called lost |
 | The planted bug `upgrade-hides-old-files` | It has hidden files called lost in the new code | Its lines are gone |
+
+**Checked by an independent test.** The stories are as strict, and those of unproven files demand more. The drills `bit-rot` and `bad-sectors` demand the same outcome, but parity
+can now give it, so they may no longer reach a backfill. Most stories no longer run with the default settings. Neither was tightened.
