@@ -1,7 +1,7 @@
 # Attacking the receiver's fixes
 
 An independent test tried to break `scree read`, the gateways, parity, retention, the upgrade and the Python client on real processes.
-It lost no message, and was served no wrong one. It found ten faults, most of them where two changes met. Nine are mended.
+It lost no message, and was served no wrong one. It found ten faults, and nine are mended.
 
 ## What broke
 
@@ -28,19 +28,21 @@ A library's program that confirms seldom still gets the repeat.
 
 | Attack | Size | Check |
 |---|---|---|
-| Gateways on `--exec`, with and without `--batch` and heartbeats, and on Python. Nodes were killed, stopped, paused, cut off or given an empty disk, and gateways killed, stopped or paused | 6 runs of 70 s, with 126 faults and 10,500 commands. Single ends and groups of three, with and without TLS | Each act had the right payload, none was skipped, and none came again after its confirmation. One run, before the fix, had the lone gateway's repeat |
-| Restores of one end's folders or the receiver's machine, rollbacks, and planned and unplanned moves, with an operator who does what each refusal says | 3 runs of up to 200 s at single ends. Two at groups ended early, one at the silent rollback above | The gateway's store equalled the stream after each step. No planned move was refused |
+| Gateways on `--exec`, with and without `--batch` and heartbeats, and on Python. Nodes were killed, stopped, paused, cut off or given an empty disk, and gateways killed, stopped or paused | 7 runs of about a minute, with 142 faults and 12,000 commands. Single ends and groups of three or five, with and without TLS | Each act had the right payload, none was skipped, and none came again after its confirmation. One run, before the fix, had the lone gateway's repeat |
+| Restores of one end's folders or the receiver's machine, rollbacks, and planned and unplanned moves, with an operator who does what each refusal says | Runs of up to 200 s: 3 at single ends, and 2 at groups, where an earlier one found the silent rollback | The gateway's store equalled the stream after each step. No planned move was refused |
 | Rot at a file's start, middle and end, a cut file, added bytes, and rot in the parity too, on every disk at once, running or stopped | Single ends and groups | Every message was read |
 | Parity destroyed, cut, removed or swapped, and then rot. An abandoned history's parity beside restored files. Rot and the other end's lost disk | The same, but the lost disk only for single ends | The same |
 | A full disk under load, with a kill | A single receiver | Parity gave way, and came back |
 | `keep_seconds = 1` with unconfirmed and unsaved messages, and then kills and lost disks with an empty log | Single ends and groups | Nothing was pruned early, no file kept a pruned message's bytes, and marks still worked |
+| Messages that are set aside, under that limit, with a kill | A single sender | They stayed, and the status named them |
 | A folder of 96a3072 with a gap, under that limit, with a kill and the loss of the receiver's disk | Single ends | The unproven files stayed, and wrong ranges were refused |
 | A running mesh of each of the five releases, upgraded node by node, then rot in every file and a lost disk | Single ends, or groups for 0.4.0 and 0.5.0. 0.5.0 also under its own clients' load, and with kills in the first start | The stream was whole. It waits while the endpoints' versions differ |
 | About 70 uses and misuses of the Python client, with threads, a pool of forks and exits under load | Both packages | The same outcomes, but for the rows above and some errors' words and types |
+| The two examples of 0.5.0's manual, with consumers killed and frozen, and both ends killed | 480 commands | Each was carried out once, in order |
 | A reader's lag after kills and lost disks | Single ends | It never went back, and the status was never good |
 
 Unproven files that the limits have passed are refused as "no longer kept" by a receiver on a new disk, and vouching does not bring them back to it.
 
 ## Not tried
 
-Groups of five, power cuts, read errors, vouching at a group, retention beside messages that are set aside, the rated load, and Python from a wheel.
+Restores and rot at groups of five, power cuts, read errors, vouching at a group, the rated load, and Python from a wheel.

@@ -16,5 +16,5 @@
 | The trial's reader that `bears_losses` | It bears a refusal as unproven too | Those positions were called lost |
 | The planted bug `upgrade-hides-old-files` | It has hidden files called lost in the new code | Its lines are gone |
 
-**Checked by an independent test.** The stories are as strict, and those of unproven files demand more. The drills `bit-rot` and `bad-sectors` demand the same outcome, but parity
-can now give it, so they may no longer reach a backfill. Most stories no longer run with the default settings. Neither was tightened.
+**Checked by an independent test.** The stories are as strict, and those of unproven files demand more. The drill `bit-rot` no longer had to reach a backfill, so it now
+also plays each end without its parity files. `bad-sectors` demands the same outcome as before, by either way. Most stories no longer run with the default settings.

@@ -21,7 +21,9 @@ pub fn bit_rot(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
     for (rotten, other) in [(RECEIVER, SENDER), (SENDER, RECEIVER)] {
-        rot_and_mend_log(&mut mesh, &clients, rotten, other)?;
+        for keeps_parity in [true, false] {
+            rot_and_mend_log(&mut mesh, &clients, (rotten, keeps_parity), other)?;
+        }
     }
     for (node, copy) in [(SENDER, "0"), (RECEIVER, "0"), (SENDER, "1"), (RECEIVER, "1")] {
         rot_open_files_and_one_copy(&mut mesh, &clients, node, copy)?;
@@ -32,12 +34,20 @@ pub fn bit_rot(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
-/// The log must be mended, which is proved by then destroying the other endpoint's.
-fn rot_and_mend_log(mesh: &mut Mesh, clients: &Clients, rotten: &str, other: &str) -> Result<()> {
+/// The log must be mended, which is proved by then destroying the other endpoint's. Without parity that takes a backfill.
+fn rot_and_mend_log(
+    mesh: &mut Mesh,
+    clients: &Clients,
+    (rotten, keeps_parity): (&str, bool),
+    other: &str,
+) -> Result<()> {
     clients.await_progress(20_000)?;
     mesh.await_two_copies()?;
     mesh.kill(rotten)?;
     rot_sealed_file(mesh, rotten, 2)?;
+    if !keeps_parity {
+        mesh.files(rotten, "parity")?.iter().try_for_each(fs::remove_file)?;
+    }
     mesh.start(rotten)?;
     // Nobody reads the sender's log, so its damage must be found without help.
     if rotten == RECEIVER {
