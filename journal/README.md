@@ -77,6 +77,12 @@ What those need to know:
 - [Groups in the daemon, and for operators](groups-in-the-daemon.md). Exclusions without consensus, a leader without a line, and the flood that slowed each handover.
 - [Attacking groups and the membership log](attacking-groups.md). A replaced majority that ran on, and a roster that went back.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
+- [Comparing every repeat](comparing-repeats.md). Running checksums that outlast pruning, and a refusal where none is left.
+- [A way in for accepted messages](salvage.md). Nothing is deleted, and an operator submits it.
+- [Backups of a running end](backups.md). A copy in passes, which ends when a start would find it whole.
+- [Each sealed file has parity](local-parity.md). Rot is repaired without the other end.
+- [What a folder cannot prove is refused](unproven-files.md). One state in place of two opposite guesses.
+- [The limits hold on a slow stream](slow-stream-retention.md). The open file and the ring are pruned too.
 
 ## Routing
 
@@ -135,6 +141,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Attacking the fleet's calls](attacking-the-fleet.md). What 400 keys can do to the log and the roll call, and two stoppages that were mended.
 - [Attacking Kafka's offsets](attacking-the-offsets.md). Six wrong answers and a stoppage, all mended, and what held.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
+- [Asking the neighbours at each start](asking-at-each-start.md). How a restored endpoint learns of withdrawn keys.
 
 ## Links
 
@@ -179,6 +186,11 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [The sender keeps the revision of the groups' offsets](offset-revisions.md). A commit waits a round trip, so that no restore brings back an old offset.
 - [Two producers under one name](twins.md). A checksum for each name, which the sender compares for each call.
 - [Forgetting producers' names](forgetting-names.md). By count and by the date in the name, never by a clock.
+- [`scree read` answers for each line](answering-for-each-line.md). Lines are taken back from the pipe, and `--exec`.
+- [Rollbacks and holders have names](named-rollbacks-and-holders.md). Three ways in which a gateway skipped, shared or repeated a command.
+- [A planned move of the receiver refuses no reader](planned-moves.md). The readers' records are left with the sender.
+- [Kafka: ask, or refuse](kafka-asks-or-refuses.md). A probe for kafkajs, and no guess at a group's start.
+- [The Python client on the Rust one](python-on-rust.md). No call blocks in Rust, and nothing runs in a child.
 
 ## Testing
 
@@ -203,7 +215,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Checking from outside](witness.md). Clients that record, and a judge that shares no code with the product.
 - [Thirty minutes under attack](soak.md). What grows with the age of a stream.
 - [What the rigs found](what-the-rigs-found.md). Their first long campaigns, and the bugs that were planted in them.
-- [The planted bugs](planted-bugs.md). All 75 are caught, and where the seeds are blind.
+- [The planted bugs](planted-bugs.md). All 75 of that day were caught, and where the seeds are blind.
 - [Every test that changed since cdcd9d7f](changed-tests/whole-round.md). What had become kinder, and what is tightened again.
 - [The promises by number](promises-by-number.md). The 175 cases that the checks use.
 - [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
@@ -220,3 +232,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Benchmarks from this repository alone, and beside NATS](benchmarks.md). What makes that comparison fair.
 - [Circles of imports, and the field's words](layout.md). Eighteen circles, and what was left as it is.
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.
+- [A quick tier of tests](test-tiers.md). Where the suite's time went, and how CI shares its cores.
+- [Invariants after every step](invariants.md). What the simulators check inside the endpoints.
+- Attacking [the sender's fixes](attacking-the-senders-fixes.md) and [the receiver's](attacking-the-receivers-fixes.md) of 0.6.0. What broke, what held, and what was not tried.
+- The tests that changed for 0.6.0: [repeats](changed-tests/repeats.md), [salvage](changed-tests/salvage.md), [storage](changed-tests/storage.md), [`scree read`](changed-tests/answering-for-each-line.md), [gateways](changed-tests/named-rollbacks-and-holders.md), [Kafka](changed-tests/kafka-asks-or-refuses.md), [membership](changed-tests/membership-and-evidence.md) and [Python](changed-tests/python-on-rust.md).

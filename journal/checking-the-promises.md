@@ -5,7 +5,7 @@ What each independent check of [the promises](../docs/promises.md) found, from 9
 ## The check of 7778dee0
 
 By a model that wrote none of the product, with seeds from 41000. **No record showed a lost, repeated, reordered or altered message.** Six scripts showed known bugs.
-**13 of 40 storms and 1 of 66 seeds of `nemesis` failed,** each by a stop or for want of progress. No failure was played again.
+**13 of 40 storms and 1 of 66 seeds of `nemesis` failed,** each by a stop or for want of progress. Seven of the storms were later traced to the rig, and hold on three cores each.
 
 **The check is not whole.** It had 35 minutes on 29 cores, and a build without LTO. Four storms at once overloaded their five cores, the load average reached 400, and they took 30 minutes.
 That left under four for the runs with 600 relays and the simulator. Give a storm with groups over two cores, and play the 600 relays first.
@@ -38,7 +38,7 @@ Not played: the workloads `failover` and `field`, Java, the playbooks and packag
 | storm 41007 | The rig is outdated. After a growth it kept setting a refused Kafka group to 14528, where the group had released all before 14614. A group in `readers` can no longer be rewound |
 | storm 41001 | No fault had come yet. On the overloaded cores a leader was elected every few seconds, and a Kafka group's commit did not succeed within 60 s |
 | storms 41005 and 41006 | Likewise, with `stuck` in the logs. In the first, kafka-python was still getting acknowledgements when its 60 s ended. In the second, the ends were not yet whole |
-| storms 41010, 41011, 41014, 41015, 41024, 41027 and 41034 | **Not traced.** Within 60 s of the last fault, some clients had made no progress, or an end was not whole. All had groups, Kafka's clients were among the late in six, and 41015 had had no fault. The records have no other violation. The overload is the likely cause, but **a regression since a45c3773 is not ruled out** |
+| storms 41010, 41011, 41014, 41015, 41024, 41027 and 41034 | **The rig's fault.** Within 60 s of the last fault, some clients had made no progress, or an end was not whole. The storm put each client in a scheduling group of its own, so all nodes together got one client's share of the CPU. 0.4.0 stalls the same way. An independent review inferred that by reproducing the symptoms, since the records were gone. All seven seeds hold on three cores each, and the rig is mended |
 | `replaced-majority-accepts-what-is-never-saved`, `kafkajs-retry-reorders-records`, `producer-goes-on-after-a-failed-record`, `kafka-python-stays-at-evacuated-sender` | [Open bugs](bugs/README.md#open) |
 | `much-jitter-leaves-under-a-third`, `narrow-lines-with-short-queues-leave-under-a-third` | Open bugs, with 17 to 26% and 24 to 33%. The script of 20 kbit/s passed, but one of its three runs got 6% |
 | SIGHUP with a good charter beside a broken key | The charter was taken, where cdcd9d7f promised all or nothing. [A fix](bugs/withdrawal-waits-for-tls-files.md) changed that on purpose, and the manual now says so |

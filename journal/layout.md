@@ -16,10 +16,18 @@ Each was broken by moving an item, with no change of logic.
 
 Names inside macros and behind glob imports are not followed.
 
+## Re-exports, and a site apart from its stream
+
+Since c4ebe6b3, a module that re-exports a name counts as imported by whoever uses that name. That showed circles in five crates, which were untied by moving
+shared items: the mesh's `ids`, `statement` and `tally`, and the stream's `progress` and `token`, for example.
+
+The same commit groups the daemon's files in `crates/endpoint` by what they serve, since a site will have several streams. `site/` has the mesh, the peers and the evidence, which
+streams share. `stream.rs`, `sending/` and `receiving/` belong to one stream, and `folders/` has the data folder's opening and upgrade.
+
 ## What was left
 
 - `duplicates` finds 12 pairs of six or more equal lines. Three are in the product: two traits of rustls with the same methods, the two ends' getters, and one pair of eight lines in QUIC. The rest are in tests and rigs.
-- Old formats are read in `store/migration.rs`, and in three more places for a reason. Old batches and checkpoints also cross the mesh, so their decoders keep them.
+- Old formats are read in `store/migration.rs` (now `store/format.rs` and `store/legacy/`), and in three more places for a reason. Old batches and checkpoints also cross the mesh, so their decoders keep them.
   The anchor's old note is read beside the new one, which has the same file. And the anchor is moved before the store is opened.
 - `Discard::Refused` is no longer booked, but stored evidence has its tally.
 

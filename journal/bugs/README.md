@@ -5,51 +5,53 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: 5 losses, 11 wrong answers and 2 security holes, and then the stops and the paths. Each test that is named runs, and is expected to fail. Names that end in `.py` are in `tests/open_bugs`.
+Worst first: **4 losses, 9 wrong answers and 4 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
 
 | kind | bug | test | next |
 |---|---|---|---|
-| loss | [a replaced majority accepts what is never saved](replaced-majority-accepts-what-is-never-saved.md) | `replaced-majority-accepts-what-is-never-saved.py` | no fix is possible |
-| loss | [what a replaced sender had accepted is named, but not delivered](known-at-cdcd9d7f.md) (K16) | `what_a_replaced_sender_has_accepted_is_delivered...` | not tried; it was never called saved |
-| loss | [rot that the scan has yet to reach counts as a copy](status-ok-for-a-copy-that-is-gone.md) | `a_file_that_rots_after_the_scan_has_passed_is_no_copy` | rot can follow any scan |
-| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if the sender was away at the takeover | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover |
-| loss | [a last copy from 5d7c667 between two gaps is called lost](unproven-last-copy-is-called-lost.md) | `a_last_copy_between_two_gaps_is_served` | partly mended; it looks like an abandoned history |
-| wrong | [after the leave for plain clients, a rollback can pass for an earlier one](plain-leave-lets-a-rollback-repeat-its-name.md) | `a_rollback_after_the_leave_for_plain_clients...` | a partial fix came too late to be checked |
-| wrong | [old files of an abandoned history are served](abandoned-old-files-are-served.md), as by the old program | `old_files_of_an_abandoned_history_are_not_served...` | nothing in them can tell |
-| wrong | [kafkajs reorders](kafkajs-retry-reorders-records.md) | the script of that name | no broker can see it |
-| wrong | [kafka-python goes on behind a failed record](kafka-producer-goes-on-after-a-failed-record.md) | `producer-goes-on-after-a-failed-record.py` | no broker can see it |
-| wrong | [a new Kafka group gets a neighbour's start](kafka-group-gets-a-neighbours-start.md) | `test_nor_is_one_that_asks_for_no_end...` | partly mended, and wider since a fix; the calls are those of one consumer |
-| wrong | [pruned repeats are skipped by number](pruned-repeats-are-skipped-by-number.md), without a bookmark | `test_other_content_under_a_pruned_number...` | nothing is left to compare |
-| wrong | [lines expire inside a pipe](lines-go-stale-in-a-pipe.md) | `test_nor_does_that_one` in `tests/test_pipelines.py` | partly mended; no writer can take a line back |
-| wrong | [SIGKILL cuts a line in a file](killed-read-cuts-a-line-in-a-file.md) | `CUTS` in the same file | no write to a file is proof against it |
-| wrong | [a new librdkafka consumer jumps to an end after a rebalance](librdkafka-restarts-a-partition-after-a-late-end.md) (K9), if its question is over 5 s late | `LATE` in `tests/test_kafka_starts.py` | partly mended; the calls are those of a seek |
-| wrong | [the lease of a read to the end is over before its program is done](lease-and-the-program-behind-a-read.md) | `test_a_read_to_the_end_keeps_its_lease...` | the program may be waiting for that end |
-| wrong | [corrupt neighbours can frame an honest relay, and droppers are suspected late](../accused-and-witnesses.md) | two in `testing/sim/tests/droppers.rs` | partly mended |
-| security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md) | `an_endpoint_that_is_restored_whole_trusts_no_key...` | no fix is possible |
-| security | [a fork that 0.4.0 signed revives a relay, or a key without a record](fork-without-digests-revives-a-key.md) | `a_fork_of_issues_without_digests_brings_no_relay_back` | a sound CA could sign the same bytes |
-| crash | [a forked child crashes if the program has set a stack size or a limit on memory](forked-child-of-a-threaded-program-crashes.md) | the script of that name, and `LIMITED` in `tests/test_forks.py` | partly mended |
-| crash | [`subprocess` with `user=` or `group=` aborts beside a busy gateway](forked-child-of-a-threaded-program-crashes.md); **likelier since a fix**, but rarer than at cdcd9d7f | `subprocess-aborts-beside-a-busy-gateway.py` | not tried |
-| crash | [grpcio aborts behind nginx](python-clients-abort-behind-nginx.md) | the script of that name | rare; the trigger is unknown |
-| stop | [a resume fails after pruning](bookmark-resume-fails-after-pruning.md), if the sender has restarted too | the script of that name | partly mended |
-| stop | [a gateway that hangs while its process runs keeps its lease](frozen-pipeline-keeps-its-lease.md) | `test_and_from_one_whose_program_hangs_while_it_runs` | tried and undone: it looks like a slow one |
+| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover; the libraries repeat instead, but [`scree read` does not](../attacking-the-receivers-fixes.md) |
+| loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | **none** that fails | mended [within parity's reach](../local-parity.md) |
+| loss | [a salvage takes rot in a data folder's last batch for a torn write](salvage-passes-over-damage.md) | **none** | the anchor has that batch too |
+| loss | [the newest evidence, and a key's after its 32nd, go with a single sender's machine](evidence-goes-with-the-senders-disk.md) | **none** | the receiver has the rest |
+| wrong | [a send of kafkajs that sleeps through the probe is reordered](kafkajs-retry-reorders-records.md) | **none** | a bound in time; only refusing kafkajs would be proof |
+| wrong | [a Kafka group's second choice of a start can skip](../kafka-asks-or-refuses.md#groups), if it is over 10 s late or the receiver restarts | **none** | a bound in time |
+| wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | **none** | bookmarks close it |
+| wrong | [a line that a filter holds, or that a killed or stopped read leaves in its pipe, goes out of date](lines-go-stale-in-a-pipe.md) | **none** | the read takes back all others |
+| wrong | [after SIGKILL of a read, the program of `--exec` works on beside the standby](../answering-for-each-line.md) | **none**; by reading | other signals are passed on |
+| wrong | [a salvage does not check the stream of a file that was moved out of its folder](salvage-passes-over-damage.md) | **none** | folders and anchors are checked |
+| wrong | [a salvage can change the order among producers](../attacking-the-senders-fixes.md#lesser-finds-not-mended) | **none**; by reading | not tried |
+| wrong | [rot is called lost while its parity gives read errors](../local-parity.md) | **none** | the next retry ends it |
+| wrong | [unproven files beyond the limits are pruned early, or said to be copied when they are not](../unproven-files.md) | **none** | not tried |
+| security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | **none** that fails | [a bound in time](../asking-at-each-start.md), and the answers are not signed |
+| security | [a named pipe in place of a TLS file blocks all later revocations](../attacking-the-senders-fixes.md#lesser-finds-not-mended) | **none** | not tried |
+| security | [a fork of 0.4.0 stays if it was taken before the upgrade, and can pass by hand](fork-without-digests-revives-a-key.md) | **none** | other forks are refused |
+| security | [`checksums` confirms guesses at pruned messages](../comparing-repeats.md); **new with a fix** | **none** | not tried |
+| stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
+| stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
+| stop | [replaced members elect if a config goes back too](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | [a limit of the design](../../docs/promises.md#limits-of-screes-design); what they accept can be salvaged |
+| stop | a node on `[::]` is deaf to IPv4 under `bindv6only=1` | **none** | `IPV6_V6ONLY` is left to the host; not tried |
+| stop | a late port forward keeps QUIC out | **none** | redials from the same ports keep the gateway's dead entries alive; not tried |
+| stop | [a move while the sender is away, or of all members at once, passes for a lost site](../planned-moves.md) | **none** | `scree reset-reader` ends it |
+| stop | [a salvage refuses messages whose successors are pruned, and uses no parity](../salvage.md) | **none** | |
 | stop | [gateways on the earlier library are refused](earlier-gateways-stop-at-the-new-leases.md) if displaced, or without a mark; **new with a fix** | `test_a_lone_gateway_that_gives_no_done_through...` | serving them could skip commands |
-| stop | [a new Kafka group whose start was missed is refused](kafka-group-without-a-commit-skips.md); **new with a fix** | in `tests/test_kafka_starts.py` | it skipped before |
 | stop | [kafka-python stays at an evacuated sender](kafka-python-stays-at-evacuated-sender.md) | the script of that name | it follows to a listed spare |
-| stop | [labels that lag pass for old anchors](labels-that-lag-pass-for-old-anchors.md) | `labels_that_lag_the_receiver_do_not_pass...` | an overrule ends it |
-| stop | [an unpublished `undo` and `restate` of 0.4.0 bar later charters by hand](fork-without-digests-revives-a-key.md); **new with a fix** | `a_charter_can_follow_an_unpublished_undo_and_restate...` | the only fix in sight could revive a key |
+| stop | [labels that lag stop both ends](labels-that-lag-pass-for-old-anchors.md) | **none** that fails | the stop now names this cause too; two restored sites look the same |
 | stop | [a full receiver on an old folder holds its readers](restored-full-receiver-holds-its-reader.md), if the sender has restarted too | `so_it_is_by_any_other_reader` | partly mended |
 | stop | [a backup over a long log with damaged milestones is refused](s4-restore-over-a-long-log.md) | `such_a_folder_starts_without_a_remedy` | it was read into memory before |
-| stop | [a program that is stopped behind a socket keeps its lease](lease-and-the-program-behind-a-read.md) | `test_and_from_one_that_is_frozen_behind_a_socket` | not tried |
-| stop | [a program that reads in cycles gets a burst slowly](lines-go-stale-in-a-pipe.md); **new with a fix** | `test_it_gets_a_burst_at_once` | partly mended |
 | stop | [a restart during a replacement stops both ends](known-at-cdcd9d7f.md) (K25) | `so_it_is_beside_one_that_restarts_meanwhile` | a restore has the same bytes |
 | stop | [a member refuses a backup over a long log](known-at-cdcd9d7f.md) (K39) | `a_member_starts_although_more_follows...` | not tried |
 | stop | [a clock that leaps ahead refuses TLS clients](known-at-cdcd9d7f.md) (K82) | `EXPIRED` in `tests/test_clocks.py` | it looks like a clock that is put right |
 | stop | [a backup that is too old to be checked stops both ends](../../docs/known-issues.md#recovery) | `a_true_backup_that_is_too_old_to_judge_stops_nothing` | nothing in it can tell |
-| stop | [a gRPC crowd starves served Kafka clients](budgets-add-up-to-over-2-gb.md); **new with a fix** | `a_crowd_of_calls_leaves_room_for_kafkas_clients...` | not tried |
 | stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md) | named in each | traced; lifting either would admit a real restore or twin |
-| small | [evidence goes with a single sender's whole machine](evidence-goes-with-the-senders-disk.md) | `they_outlast_its_whole_machine_too` | mended for its data disk |
+| small | [a closed Python client holds two file descriptors](../attacking-the-receivers-fixes.md); **new with a fix** | `test_the_ticket_of_a_closed_producer...` | it keeps its runtime's handle |
+| small | [a corrupt neighbour adds 20 s to a start](../asking-at-each-start.md); **new with a fix** | **none** | |
+| small | [files that were moved out at a follower stay "unproven" at the far end](../unproven-files.md) | **none** | its next session ends it |
+| small | [droppers are suspected late, and a thief of its key can get a relay suspected](../accused-and-witnesses.md) | `every_such_dropper_is_suspected_by_its_fourth_drop` | partly mended |
+| small | the status does not name a provider whose relays are all dark | **none** | not tried |
+| small | an idle stream sends over a gigabyte a day | **none** | not tried |
+| path | `scree-sim chaos --whole --aimed --first-seed 22 --seeds 1` leaves 97 messages unsaved, although a path works | **none** but that command | not traced |
 | small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | not tried |
-| small | [a false `not_reachable` behind a firewall that goes by source ports](status-is-ok-at-a-sender-that-cannot-be-backfilled.md); **new with a fix** | **none** | the other choice hides a true fault |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
@@ -62,7 +64,7 @@ Worst first: 5 losses, 11 wrong answers and 2 security holes, and then the stops
 
 **Suspected or seen once, and without a test:**
 
-- Seven storms of [the last check](../checking-the-promises.md) stalled on overloaded cores, and were not traced. A regression is not ruled out.
+- With no fault, 7 to 11 of 12 relays became "avoided" within 20 s, on shared cores.
 - A relay's [bound on kernel buffers](kernel-buffers-have-no-bound.md) does not grow with `guarantee_bytes`.
 - [A roll call](long-lone-path-in-a-vast-mesh.md#control-traffic) halved the full rate for 7 s where 600 relays shared eight cores.
 - Seeds 794 and 940530 of the groups' trial demand bookmarks needlessly. That looks like the known case, and was not traced.
@@ -77,13 +79,10 @@ Worst first: 5 losses, 11 wrong answers and 2 security holes, and then the stops
 What was tried and held is in the journal's `siblings-*.md` files, and [each bug that was known at cdcd9d7f](known-at-cdcd9d7f.md) has a verdict.
 Many of those verdicts come from reading alone.
 
-[The last check](../checking-the-promises.md), [the planted bugs](../planted-bugs.md) and [what the fixes cost](../cost-of-format-5.md) have their own entries.
+The seven stalls of the last check were the rig's fault. [That check](../checking-the-promises.md), [the planted bugs](../planted-bugs.md) and [what the fixes cost](../cost-of-format-5.md) have their own entries.
 
-`cargo test --workspace` passed on two cores at 4f655fbc, in 58 minutes.
-
-**Still to do:** the rows that say "not tried". Nobody else has attacked the bound on kernel buffers, the choice of the anchor's folder, the last rule for a pipe's cycle,
+**Still to do:** the rows that say "not tried", and tests for those that have none. Nobody else has attacked the bound on kernel buffers, the choice of the anchor's folder,
 the deposit on a full anchor, or the doubt after a missed rollback.
-beside a lost receiver site, the bounds on memory and kernel buffers, or the last fixes of publishing and pipelines. [What the fixes cost](../cost-of-format-5.md) has its own entry.
 
 Older ones:
 
@@ -97,8 +96,8 @@ Older ones:
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
 | [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls far behind among flooders, or once the machines that carry it are lost | `machines_of_one_core_keep_up_among_flooders`; none for the second, which showed only on real machines | tried; the entry lists what is left |
 | [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause_on_every_seed` | partly mended; the rest is a cold search |
-| [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_backfill_is_quick_beside_a_gang_that_delays_it` | not tried |
-| [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
+| [S2](s2-gang-slows-a-refill.md) | a gang that delays packets still slows a refill on about one seed in ten | **none** that fails | mended on the others |
+| [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_scheduled_mode` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
@@ -132,6 +131,14 @@ A plain call that begins by resending *other* messages [is refused](w11-displace
 
 A bug is fixed unless it is [listed above](#open).
 
+### Found since c8e918b0
+
+- [A receiver that had found a fork was allowed to prune again](forked-receiver-may-prune.md)
+- [A reader's lag began anew on a new disk](reader-lag-restarts-on-a-new-disk.md)
+- [A plain call's refused messages were never compared](refused-messages-are-never-compared.md)
+- [`systemctl reload` skipped a revocation beside a broken file](reload-skips-a-revocation.md)
+- [A salvage passed over a damaged message, and took another stream's](salvage-passes-over-damage.md)
+
 ### Found since cdcd9d7f
 
 - [A deposit on a full anchor stopped the stream](deposit-on-a-full-anchor-stops-the-stream.md)
@@ -141,7 +148,7 @@ A bug is fixed unless it is [listed above](#open).
 - [The lease of `scree read` does not always follow its program](lease-and-the-program-behind-a-read.md)
 - [Long paths that have narrowed are overfilled again and again (open)](narrowed-paths-are-overfilled.md)
 - [An outage passed for starvation, so the stream resumed late](outage-passes-for-starvation.md)
-- [After the leave for plain clients, a rollback can pass for an earlier one (open)](plain-leave-lets-a-rollback-repeat-its-name.md)
+- [After the leave for plain clients, a rollback can pass for an earlier one](plain-leave-lets-a-rollback-repeat-its-name.md)
 - [A published change made an empty folder pass for the anchor](publish-hides-the-anchor.md)
 - [`scree publish` shut out a sender that was delivering](publish-shuts-out-an-end-that-is-heard.md)
 - [Log files that were put back hung the readers](put-back-files-hang-the-readers.md)
@@ -153,7 +160,7 @@ A bug is fixed unless it is [listed above](#open).
 - [Another stream's file was served in an old gap](another-streams-file-is-served-in-an-old-gap.md)
 - [Any overrule lifted the stop for a log that is too old](any-overrule-lifts-the-stop-for-a-log-too-old.md)
 - [The API chose HTTP/1.1](api-picks-http1-and-cannot-speak-it.md)
-- [A producer that waits for each message cannot resume after pruning (open)](bookmark-resume-fails-after-pruning.md)
+- [A producer that waits for each message cannot resume after pruning](bookmark-resume-fails-after-pruning.md)
 - [Both clients hung on an endpoint that was silent behind a gRPC proxy](calls-hang-on-an-endpoint-that-is-silent-behind-a-proxy.md)
 - [`scree check` passed nodes that could not start](check-passes-a-taken-kafka-port.md)
 - [`scree check` passed TLS files that shut clients out](check-passes-tls-files-that-shut-clients-out.md)
@@ -188,7 +195,7 @@ A bug is fixed unless it is [listed above](#open).
 - [Growth lost messages if the new members began on a backup](growth-loses-messages-beside-seeded-members.md)
 - [Heartbeats, renewals and confirmations waited behind messages](heartbeats-lie-behind-a-backlog.md)
 - [A producer held commands back during an outage of the mesh](held-back-commands-pass-for-fresh.md)
-- [Under attack, honest relays are shown like droppers (open)](honest-relays-are-named-like-droppers.md)
+- [Under attack, honest relays were shown like droppers](honest-relays-are-named-like-droppers.md)
 - [A follower whose background job hung kept every entry in memory](hung-follower-grows-without-bound.md)
 - [Other programs' names displaced an idle Kafka producer](idle-kafka-producer-is-fenced.md)
 - [Jitter with a little loss leaves a tenth of the path (open)](jitter-passes-for-a-queue.md)
@@ -203,7 +210,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A named Kafka group could not join on a full disk](kafka-reader-cannot-join-on-a-full-disk.md)
 - [A Kafka retry of a pruned record got no offset, or was fenced](kafka-retry-of-a-pruned-record.md)
 - [kafkajs was told that a saved record had failed](kafkajs-retry-is-fenced.md)
-- [kafkajs reorders sends that overlap (open)](kafkajs-retry-reorders-records.md)
+- [kafkajs reordered sends that overlap](kafkajs-retry-reorders-records.md)
 - [Datagrams that came late or twice counted as lost](late-and-doubled-datagrams-count-as-lost.md)
 - [A late commit set a Kafka group back](late-commit-undoes-synchronous-commits.md)
 - [A leader whose own link was narrow kept the lead](leader-behind-a-narrow-link-stays.md)
@@ -278,7 +285,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A rollback of groups named the whole stream](rollback-of-groups-names-the-whole-stream.md)
 - [The guide's rolling restart stopped a group](rolling-restart-by-the-guide-stops-a-group.md)
 - [Scattered rot dropped accepted messages silently](scattered-rot-drops-accepted-messages-silently.md)
-- [The scheduled mode sends a storm of copies (open)](scheduled-mode-sends-a-storm-of-copies.md)
+- [The scheduled mode sent a storm of copies](scheduled-mode-sends-a-storm-of-copies.md)
 - [The search starves the mesh that it searches (open)](search-starves-the-mesh.md)
 - [A second upgrade could not start after going back](second-upgrade-cannot-start-after-going-back.md)
 - [A group's second upgrade passed the check and stopped the stream](second-upgrade-of-a-group-stops-beside-left-anchors.md)
@@ -299,7 +306,7 @@ A bug is fixed unless it is [listed above](#open).
 - [The status was good before an emptied member had anything](status-ok-before-an-emptied-member-is-refilled.md)
 - [A follower with a dead disk, or far behind, counted as a spare](status-ok-beside-a-follower-with-a-dead-disk.md)
 - [A file that came back short counted as a copy](status-ok-for-a-copy-that-is-gone.md)
-- [TCP keeps a lossy link after the policer is gone (open)](tcp-keeps-a-link-after-the-policer-is-gone.md)
+- [TCP kept a lossy link after the policer was gone](tcp-keeps-a-link-after-the-policer-is-gone.md)
 - [Throwaway Kafka groups shut out all new groups](throwaway-groups-shut-out-all-new-groups.md)
 - [A search by time skipped records after the sender's clock had stepped back](time-search-after-a-clock-step.md)
 - [A search by time never ended in a large segment](time-search-never-ends.md)
@@ -312,7 +319,7 @@ A bug is fixed unless it is [listed above](#open).
 - [`send --valid-for` began to count after an outage](valid-for-starts-only-after-the-outage.md)
 - [A bad TLS file held up a withdrawal](withdrawal-waits-for-tls-files.md)
 - [A wrong clock barred all new producers for good](wrong-clock-bars-all-new-producers-for-good.md)
-- [Old files of an abandoned history are served (partly open)](abandoned-old-files-are-served.md)
+- [Old files of an abandoned history are served](abandoned-old-files-are-served.md)
 - [A backfill made downtime count as age](backfill-makes-downtime-count-as-age.md)
 - [A backfill never ended beside an old backup](backfill-never-ends-beside-a-backup.md)
 - [A certificate that was revoked by its fingerprint still admitted its client](certificate-revoked-by-fingerprint-still-admits.md)
@@ -321,7 +328,7 @@ A bug is fixed unless it is [listed above](#open).
 - [Expired messages were called lost](expired-messages-are-called-lost.md)
 - [A file was pruned for its readable front, with the only copy of its end](file-is-pruned-for-its-readable-front.md)
 - [A fork that 0.4.0 had signed brought a withdrawn key back](fork-without-digests-revives-a-key.md)
-- [Children that are forked beside waiting Python clients abort (open)](forked-children-abort-beside-waiting-readers.md)
+- [Children that were forked beside waiting Python clients aborted](forked-children-abort-beside-waiting-readers.md)
 - [A follower on a small disk stayed full for good](full-follower-cannot-store-a-snapshot.md)
 - [One full disk and one restart left a group without a leader for good](full-member-bars-every-election.md)
 - [A full receiver group stopped taking confirmations](full-receiver-group-takes-no-confirmation.md)
@@ -331,9 +338,9 @@ A bug is fixed unless it is [listed above](#open).
 - [A holder that could get no messages kept its lease](holder-that-gets-no-messages-keeps-its-lease.md)
 - [Kafka's clients were sent to a replaced member's old address](kafka-clients-are-sent-to-a-replaced-members-old-address.md)
 - [A Kafka commit was acknowledged without its confirmation](kafka-commit-is-acknowledged-without-its-confirmation.md)
-- [A new Kafka group was given a neighbour's start (partly open)](kafka-group-gets-a-neighbours-start.md)
+- [A new Kafka group was given a neighbour's start](kafka-group-gets-a-neighbours-start.md)
 - [A Kafka group was never told its offset over a slow path](kafka-offset-is-never-told-over-a-slow-path.md)
-- [Open: labels that lag pass for old anchors](labels-that-lag-pass-for-old-anchors.md)
+- [Labels that lag passed for old anchors](labels-that-lag-pass-for-old-anchors.md)
 - [librdkafka restarted a partition after a late answer about an end](librdkafka-restarts-a-partition-after-a-late-end.md)
 - [The members' anchors forgot what was output while the group caught up](members-anchors-forget-while-catching-up.md)
 - [Members dialled from the host's default address](members-dial-from-the-default-address.md)
@@ -365,8 +372,8 @@ A bug is fixed unless it is [listed above](#open).
 - [A search by time in an outage skipped every record](time-search-in-an-outage-skips-everything.md)
 - [`drain --undo` left the followers of 0.4.0 closed](undo-of-a-drain-leaves-old-followers-closed.md)
 - [`undo --to` went back to a roster that the mesh never had](undo-to-a-serial-of-the-other-fork.md)
-- [A newer backup passes for a second upgrade (open)](newer-backup-passes-for-a-second-upgrade.md)
-- [Open: an overrule covers a stop that was never shown](overrule-covers-a-stop-that-was-never-shown.md)
+- [A newer backup passed for a second upgrade](newer-backup-passes-for-a-second-upgrade.md)
+- [An overrule covered a stop that was never shown](overrule-covers-a-stop-that-was-never-shown.md)
 - [The sender pruned the only copy for the receiver's downtime](an-empty-receivers-downtime-counts-as-age.md)
 - [Tiny black holes were not found, and small segments never grew (K33, K34, K35)](black-holes-and-small-segments.md)
 - [The budgets for clients added up to more than an endpoint's memory](budgets-add-up-to-over-2-gb.md)
@@ -381,7 +388,7 @@ A bug is fixed unless it is [listed above](#open).
 - [Honest relays were suspected on full or lossy links](honest-relays-are-suspected-on-full-links.md)
 - [A healthy holder gave up its lease on an idle stream](idle-holder-yields-its-lease.md)
 - [The kernel's send buffers had no common bound (K69)](kernel-buffers-have-no-bound.md)
-- [`scree read` left half a command in a socket or a file (partly open)](killed-read-cuts-a-line-in-a-file.md)
+- [`scree read` left half a command in a socket or a file](killed-read-cuts-a-line-in-a-file.md)
 - [The bugs and limits that were known at cdcd9d7f](known-at-cdcd9d7f.md)
 - [Heartbeats and verdicts of freshness went stale in the pipe of `scree read`](lines-go-stale-in-a-pipe.md)
 - [The router missed a long lone path in a vast mesh](long-lone-path-in-a-vast-mesh.md)
@@ -390,7 +397,7 @@ A bug is fixed unless it is [listed above](#open).
 - [An old rollback was announced again at a new receiver](old-rollback-is-announced-again.md)
 - [One start without a reader's name had its standby repeat all commands](one-start-without-a-readers-name-repeats-all-commands.md)
 - [The order for a restart gave up a group's saved messages](overrule-of-a-restart-drops-a-groups-saved-messages.md)
-- [A call without a bookmark has pruned repeats skipped by their numbers (open)](pruned-repeats-are-skipped-by-number.md)
+- [A call without a bookmark had repeats skipped by their numbers](pruned-repeats-are-skipped-by-number.md)
 - [`publish` at the new machine shut out a running sender](publish-at-the-new-machine-shuts-out-a-running-sender.md)
 - [A receiver group returned to a restored sender without a stop](receiver-group-returns-to-a-restored-sender-without-a-stop.md)
 - [`scree send --positions` could hang](send-hangs-on-its-positions.md)
@@ -402,13 +409,13 @@ A bug is fixed unless it is [listed above](#open).
 - [The status was good before a cut was reported](status-is-ok-before-a-cut-is-reported.md)
 - [The status was good while the followers could not reach each other](status-is-ok-while-followers-cannot-reach-each-other.md)
 - [Relays that pass a trickle kept drawing the data (partly open)](throttles-keep-drawing-data.md)
-- [An intact last copy from 5d7c667 was called lost (partly open)](unproven-last-copy-is-called-lost.md)
+- [An intact last copy from 5d7c667 was called lost](unproven-last-copy-is-called-lost.md)
 - [A displaced pipeline went on beside its standby](displaced-pipeline-goes-on-beside-its-standby.md)
 - [A sender demands bookmarks needlessly after its first session (open)](first-session-demands-bookmarks-needlessly.md)
-- [A forked child of a Python program with many threads crashes (open)](forked-child-of-a-threaded-program-crashes.md)
-- [A plain pipeline ends its own read (open)](plain-pipeline-ends-its-own-read.md)
+- [A forked child of a Python program with many threads crashed](forked-child-of-a-threaded-program-crashes.md)
+- [A pipeline's opening mark raced with its own read](plain-pipeline-ends-its-own-read.md)
 - [A resumed send failed if its input paused](resumed-send-fails-if-its-input-pauses.md)
-- [A rollback at a restored receiver group takes back confirmations (open)](rollback-at-a-receiver-group-takes-back-confirmations.md)
+- [A rollback at a restored receiver group took back confirmations](rollback-at-a-receiver-group-takes-back-confirmations.md)
 - [The true folders stop after the receiver's anchor has failed (open)](true-folders-stop-after-a-failed-anchor.md)
 
 ### W: lost data and wrong answers
@@ -563,7 +570,7 @@ A bug is fixed unless it is [listed above](#open).
 - [S1: a second of read errors doubled the log, and filled the disk for good](s1-read-errors-double-the-log.md)
 - [S1, sequel: a full disk in a refill waited for a reader that had not confirmed all that it had](s1-reader-that-seldom-confirms.md)
 - [S1: on a slow disk the refill never ran](s1-refill-starved.md)
-- [S2: a gang that delays packets holds a refill to about 4 MB/s (open)](s2-gang-slows-a-refill.md)
+- [S2: a gang that delays packets held a refill to about 4 MB/s](s2-gang-slows-a-refill.md)
 - [S2, sequel: a reader waited behind the refill of older messages](s2-reader-behind-a-refill.md)
 - [S2: a refill held up the live stream](s2-refill-holds-up-stream.md)
 - [S2: the refill's lane left saved messages on one disk for longer](s2-refill-starts-slowly.md)
@@ -634,7 +641,7 @@ A bug is fixed unless it is [listed above](#open).
 - [N17, sequel: the only sender stopped as if another had overtaken it](n17-only-sender-overtaken.md)
 - [N18: two pauses of the newest receiver made its messages pass for lost](n18-receiver-paused-twice.md)
 - [N37: live messages cut a refill on a long path to a tenth](n37-refill-on-a-long-path.md)
-- [N40, sequel: without the fast router a second receiver is not heard (open)](n40-receiver-off-the-ladder.md)
+- [N40, sequel: without the fast router a second receiver was not heard](n40-receiver-off-the-ladder.md)
 - [N40: two live machines with one key stalled the stream](n40-two-senders-without-the-fast-router.md)
 - [N44: a thief that called just after an inquiry was never found out](n44-dropped-inquiry.md)
 
