@@ -16,7 +16,7 @@ use crate::recovery::anchored::Anchoring;
 use crate::recovery::tenure::Tenure;
 use crate::recovery::writer_epochs::WriterEpoch;
 use crate::store::Recovered;
-use crate::{Done, Job, MeshCall, OpenError, Receipt, Report, Settings, Store, Worker};
+use crate::{Done, Job, MeshCall, OpenError, Receipt, Report, Role, Settings, Store, Worker};
 
 /// A [`Sender`](crate::Sender) or a [`Receiver`](crate::Receiver).
 ///
@@ -48,7 +48,9 @@ pub trait Endpoint {
 
 /// What a [`Seated`](crate::Seated) needs of a sender or a receiver. None of it is of use outside this crate.
 pub trait Machine: Endpoint + Sized {
-    const END: NodeId;
+    const ROLE: Role;
+    /// Its site in the stream `main`.
+    const END: NodeId = Self::ROLE.site(NodeId::SENDER);
 
     fn new(parts: Parts) -> Self;
     fn backfiller(&self) -> &Backfiller;
@@ -126,15 +128,15 @@ pub struct Parts {
 /// Starts a lone end from its two disks.
 pub fn open<E: Machine>(
     [disk, anchor]: [Arc<dyn Disk>; 2],
-    charter: &Charter,
+    charter: &Verified<Charter>,
     key: SecretKey,
     settings: Settings,
     seed: [u8; 32],
 ) -> Result<(E, Store), OpenError> {
-    let identity = Identity::new(E::END, charter, key)?;
+    let identity = Identity::new(E::ROLE, &settings, charter, key)?;
     let mut rng = ChaCha20Rng::from_seed(seed);
-    let (store, recovered) = Store::open(E::END, disk, anchor, &settings, rng.random())?;
+    let (store, recovered) = Store::open(E::ROLE, disk, anchor, &settings, rng.random())?;
     let backfiller =
-        Backfiller::new(E::END, recovered.retention.clone(), recovered.held.clone(), recovered.holes.clone());
+        Backfiller::new(E::ROLE, recovered.retention.clone(), recovered.held.clone(), recovered.holes.clone());
     Ok((E::new(Parts { identity, settings, recovered, backfiller, tenure: None, rng }), store))
 }

@@ -10,6 +10,7 @@ mod backfill;
 mod batch;
 mod checkpoint;
 mod checksums;
+mod declaration;
 mod deposit;
 mod endpoint;
 mod forgotten;
@@ -31,6 +32,7 @@ mod recovery;
 mod report;
 mod retention;
 mod revision;
+mod role;
 pub mod salvage;
 mod seated;
 mod sender;
@@ -43,6 +45,7 @@ pub mod wire;
 pub use backfill::{PeerMessage, Query};
 pub use batch::{Batch, unpack};
 pub use checkpoint::Checkpoint;
+pub use declaration::{BadDeclaration, Declaration, MAIN, STREAMS_MAX};
 pub use deposit::DEPOSIT_BYTES_MAX;
 pub use endpoint::{Endpoint, Machine};
 pub use job::{Done, Job, Worker};
@@ -56,13 +59,14 @@ pub use outbox::MeshCall;
 pub use producers::{Count, Hashed, ProducerId, RETRYING_SUFFIX};
 pub use progress::do_readers_fit_a_group;
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
-pub use receipt::{BadReceipt, Receipt, verify_receipt};
+pub use receipt::{BadReceipt, Receipt, verify_receipt, verify_receipt_of};
 pub use receiver::{Applicant, Appointment, ConfirmError, Receiver};
 pub use recovery::admission::Meeting;
 pub use recovery::overrule::{StopId, Uncovered};
 pub use report::{Report, State, Stop};
 pub use retention::Overreach;
 pub use revision::{Revision, Revisions};
+pub use role::Role;
 pub use seated::{ReadIndex, Seated};
 pub use sender::{
     Answer, Bookmark, Fill, Locator, Lookup, Placement, Reason, Refusal, Sender, Unmatched, Verification, Verifier,
@@ -70,6 +74,6 @@ pub use sender::{
 pub use settings::Settings;
 pub use store::{
     ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, Store, VouchError, allow_plain_clients, found,
-    found_keeping, is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
+    found_declared, found_keeping, is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
 };
 pub use token::FencingToken;

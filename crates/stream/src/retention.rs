@@ -5,10 +5,10 @@ use std::fmt;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::NodeId;
 use scree_log::{Span, Spans};
 use serde::Serialize;
 
+use crate::Role;
 use crate::Settings;
 use crate::limits::{OPEN_AGE_MAX, OPEN_AGE_MIN, OPEN_SHARE};
 
@@ -51,8 +51,8 @@ impl Watermarks {
         Watermarks { sender: self.sender.min(position), receiver: self.receiver.min(position) }
     }
 
-    pub fn of(self, node: NodeId) -> u64 {
-        if node == NodeId::SENDER { self.sender } else { self.receiver }
+    pub fn of(self, role: Role) -> u64 {
+        if role == Role::Sender { self.sender } else { self.receiver }
     }
 }
 

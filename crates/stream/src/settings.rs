@@ -1,8 +1,11 @@
 //! What an operator may choose.
 
+use scree_base::{NodeId, Verified};
 use serde::{Deserialize, Serialize};
 
+use crate::declaration::{admits, sending_site};
 use crate::limits::REPLAY_BYTES_MAX;
+use crate::{Declaration, Role, StreamId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -34,6 +37,9 @@ pub struct Settings {
     // journal entry is about it; "Confirming" in journal/losses.md is about the readers.
     /// Lets this end prune without waiting for those readers.
     pub drop_unconfirmed: bool,
+    /// Of the stream, unless that is `main`.
+    #[serde(skip)]
+    pub declaration: Option<Verified<Declaration>>,
     /// Keeps 3% of parity beside each closed log file, from which this end mends rot by itself. It is needless on a file
     /// system that does so. Earlier versions refuse the word, so it is not written into configs.
     #[serde(skip_serializing_if = "bool::clone")]
@@ -41,6 +47,20 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// What `node`'s site does in this stream.
+    pub fn role_of(&self, node: NodeId) -> Role {
+        Role::of(node, sending_site(self.declaration.as_deref()))
+    }
+
+    pub fn site_of(&self, role: Role) -> NodeId {
+        role.site(sending_site(self.declaration.as_deref()))
+    }
+
+    /// Whether a folder with that id can be this stream's.
+    pub(crate) fn admits(&self, id: StreamId) -> bool {
+        admits(self.declaration.as_deref(), id)
+    }
+
     /// A leader appends nothing while this much follows its snapshot. That is more than a full window and what is saved
     /// between two checkpoints, even if each message is an entry of its own.
     pub(crate) fn group_log_bytes_max(&self) -> usize {
@@ -60,6 +80,7 @@ impl Default for Settings {
             readers: Vec::new(),
             reader_lag_seconds: 30,
             drop_unconfirmed: false,
+            declaration: None,
             parity: true,
         }
     }

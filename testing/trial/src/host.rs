@@ -174,7 +174,11 @@ impl<E: Role> Host<E> {
 
     pub fn allow_plain_clients(&mut self) -> Result<(), OpenError> {
         self.kill();
-        allow_plain_clients(E::NODE, Arc::new(self.disk.clone()), Arc::new(self.anchor.clone()))
+        allow_plain_clients(
+            scree_stream::Role::of(E::NODE, NodeId::SENDER),
+            Arc::new(self.disk.clone()),
+            Arc::new(self.anchor.clone()),
+        )
     }
 
     pub(crate) fn reload(&mut self, keys: &Keys, end: NodeId) {

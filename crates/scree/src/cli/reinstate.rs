@@ -89,7 +89,7 @@ impl Reinstate {
             }
         }
         if self.allow_plain_clients {
-            scree_stream::allow_plain_clients(node.end(), disk, anchor)?;
+            scree_stream::allow_plain_clients(config.endpoint()?.stream.role_of(node), disk, anchor)?;
             outln!("From its next start this {node} takes calls without a bookmark or a mark.")?;
         }
         Ok(())

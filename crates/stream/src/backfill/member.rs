@@ -9,12 +9,13 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use scree_base::{Instant, NodeId};
+use scree_base::Instant;
 use scree_group::{Member, Seat};
 use scree_log::{Span, Spans};
 
 use super::Backfiller;
 use super::peers::{PeerJob, Peers};
+use crate::Role;
 use crate::checkpoint::Checkpoint;
 use crate::job::{Inventory, Replacement, Yield};
 use crate::limits::{PEER_PATIENCE, REWRITE_REST};
@@ -51,7 +52,7 @@ enum Unlisted {
 }
 
 impl Backfiller {
-    pub fn of_member(node: NodeId, retention: Retention, held: Spans, base: Arc<Base>) -> Backfiller {
+    pub fn of_member(role: Role, retention: Retention, held: Spans, base: Arc<Base>) -> Backfiller {
         let restored = base.mark.position;
         let group = InGroup {
             restored,
@@ -68,7 +69,7 @@ impl Backfiller {
             unlisted: None,
         };
         let mut backfiller =
-            Backfiller { group: Some(group.into()), ..Backfiller::new(node, retention, held, Spans::default()) };
+            Backfiller { group: Some(group.into()), ..Backfiller::new(role, retention, held, Spans::default()) };
         backfiller.note_adopted(restored, None);
         backfiller
     }
@@ -81,7 +82,7 @@ impl Backfiller {
 
     /// Forgets the machine, and all that the far end has said.
     pub fn follow(&mut self) {
-        let new = Backfiller::new(self.node, Retention::default(), Spans::default(), Spans::default());
+        let new = Backfiller::new(self.role, Retention::default(), Spans::default(), Spans::default());
         let old = std::mem::replace(self, new);
         (self.retention, self.inventory, self.holes, self.group) = (old.retention, old.inventory, old.holes, old.group);
         (self.job, self.schedule, self.repeats, self.failure) = (old.job, old.schedule, old.repeats, old.failure);
@@ -132,7 +133,7 @@ impl Backfiller {
         let (watermark, is_far_pulled) = (self.watermark(), self.pull().is_some());
         let group = self.group.as_deref_mut().expect("it is a member's");
         group.stored = member.stored().map_or(0, |point| point.position);
-        group.peers.receive(now, self.node, member, &mut self.retention, &self.holes);
+        group.peers.receive(now, self.role, member, &mut self.retention, &self.holes);
         let is_undecided = !self.holes.is_empty() && group.peers.awaits_stock();
         group.undecided_since = is_undecided.then(|| group.undecided_since.unwrap_or(now));
         group.is_overdue = group.undecided_since.is_some_and(|since| now - since >= PEER_PATIENCE);
@@ -286,7 +287,7 @@ impl Backfiller {
 
     /// Takes back the answer that this end lacks something, unless that is true of all members. Says whether it did.
     pub(super) fn withhold_denial(&mut self, found: &mut Vec<(Backfill, Bytes)>) -> bool {
-        let watermark = self.inventory.watermarks.of(self.node);
+        let watermark = self.inventory.watermarks.of(self.role);
         let Some(group) = &mut self.group else { return false };
         let Some((denial, _)) = found.last_mut().filter(|(_, body)| body.is_empty()) else { return false };
         let mut lacked = group.peers.denied();

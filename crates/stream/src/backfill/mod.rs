@@ -17,7 +17,7 @@ mod supply;
 use std::io;
 
 use bytes::Bytes;
-use scree_base::{Instant, NodeId, decode, encode};
+use scree_base::{Instant, decode, encode};
 use scree_log::{Span, Spans, is_full};
 
 use self::answers::Answers;
@@ -38,10 +38,10 @@ use crate::job::{Chore, Commit, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
 use crate::wire::{Backfill, Holdings, Holes, Inquiry, Kind, Loss, Session};
-use crate::{Job, Mark, Report, Stop};
+use crate::{Job, Mark, Report, Role, Stop};
 
 pub struct Backfiller {
-    node: NodeId,
+    role: Role,
     pub retention: Retention,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
@@ -128,9 +128,9 @@ struct Exchange {
 }
 
 impl Backfiller {
-    pub fn new(node: NodeId, retention: Retention, held: Spans, holes: Spans) -> Backfiller {
+    pub fn new(role: Role, retention: Retention, held: Spans, holes: Spans) -> Backfiller {
         Backfiller {
-            node,
+            role,
             inventory: Inventory {
                 held,
                 watermarks: retention.watermarks,
@@ -175,7 +175,7 @@ impl Backfiller {
     pub fn set_session(&mut self, session: Option<Session>) {
         self.comparison = None;
         // What was denied is forgotten, so the receiver has to say anew what it lacks.
-        self.is_receiver_short = self.node == NodeId::SENDER;
+        self.is_receiver_short = self.role == Role::Sender;
         let (answers, supply) = (Answers::default(), Supply::default());
         self.exchange = session.map(|session| Exchange {
             session,
@@ -374,7 +374,7 @@ impl Backfiller {
     pub fn pruned_through(&self) -> u64 {
         let Inventory { held, suspects, unreadable, .. } = &self.inventory;
         let known = held.iter().next_back().map_or(0, |span| span.last).max(self.surveyed_through);
-        let gaps = held.gaps_in(Span::new(1, self.watermark().min(known).max(self.inventory.watermarks.of(self.node))));
+        let gaps = held.gaps_in(Span::new(1, self.watermark().min(known).max(self.inventory.watermarks.of(self.role))));
         gaps.without(suspects).without(unreadable).iter().next_back().map_or(0, |gap| gap.last)
     }
 
@@ -413,7 +413,7 @@ impl Backfiller {
 
     /// This end needs nothing up to here.
     pub fn watermark(&self) -> u64 {
-        self.retention.watermarks.of(self.node)
+        self.retention.watermarks.of(self.role)
     }
 
     pub fn prunable_through(&self) -> u64 {
@@ -450,8 +450,8 @@ impl Backfiller {
             bytes_without_parity: self.inventory.bytes_without_parity,
             mended_files: self.inventory.mended_files,
             set_aside: self.inventory.set_aside.clone(),
-            pruned_through: match self.node {
-                NodeId::SENDER => self.inventory.watermarks.sender,
+            pruned_through: match self.role {
+                Role::Sender => self.inventory.watermarks.sender,
                 _ => self.pruned_through().min(self.inventory.watermarks.receiver),
             },
             unreadable: self.unreadable.clone(),
@@ -504,7 +504,7 @@ impl Backfiller {
         let is_far_done = self.exchange.as_ref().is_some_and(|exchange| exchange.far_holes != Holes::Open);
         let in_holes = self.unproven_in_holes(if is_far_done { self.far_untied() } else { Spans::default() });
         let spared =
-            self.inventory.untied.within(&Spans::from_iter([Span::new(1, self.inventory.watermarks.of(self.node))]));
+            self.inventory.untied.within(&Spans::from_iter([Span::new(1, self.inventory.watermarks.of(self.role))]));
         in_holes.iter().chain(spared.iter()).collect::<Spans>().without(&self.unreadable)
     }
 
@@ -520,7 +520,7 @@ impl Backfiller {
     /// A hole that the far end has pruned still counts until the disk knows of that.
     fn find_holes(&mut self) {
         let held = &self.inventory.held;
-        self.holes = held.gaps_in(Span::new(self.inventory.watermarks.of(self.node) + 1, self.surveyed_through));
+        self.holes = held.gaps_in(Span::new(self.inventory.watermarks.of(self.role) + 1, self.surveyed_through));
         let unasked = Answers::default();
         let Answers { absent, deferred, .. } = self.exchange.as_ref().map_or(&unasked, |exchange| &exchange.answers);
         let unreadable_here = self.unreadable_at_this_end();
@@ -657,7 +657,7 @@ impl Backfiller {
     fn consent(&self) -> Option<Consent> {
         let Backfiller { confirmed, receivers_limits, cleared_through: through, .. } = *self;
         // A lone sender spares single files. Followers go by the low watermark, so a leader must not raise that.
-        let waits_for_disk = self.node == NodeId::SENDER
+        let waits_for_disk = self.role == Role::Sender
             && self.group.is_some()
             && self.exchange_with_lack().is_some_and(|exchange| !exchange.deferred.is_empty());
         let is_receiver_short = self.is_receiver_short || waits_for_disk;

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Incarnation, Instant, NodeId, decode, encode};
+use scree_base::{Incarnation, Instant, decode, encode};
 use scree_group::{Member, Seat};
 use scree_log::{Span, Spans};
 
+use crate::Role;
 use crate::job::{Chore, Inventory};
 use crate::limits::{BACKFILL_BYTES_MAX, FETCH_BYTES_MAX, PEER_DELAY_MAX, PEER_PATIENCE, PEER_SPANS_MAX};
 use crate::recovery::base::{Base, BaseTip};
@@ -141,14 +142,7 @@ impl Peers {
     }
 
     /// Takes in what has come. Peers raise the low watermarks and the confirmations, since any of them may lead next.
-    pub fn receive(
-        &mut self,
-        now: Instant,
-        end: NodeId,
-        member: &mut Member,
-        retention: &mut Retention,
-        holes: &Spans,
-    ) {
+    pub fn receive(&mut self, now: Instant, end: Role, member: &mut Member, retention: &mut Retention, holes: &Spans) {
         for seat in (0..member.roster().seats.len()).filter(|&seat| seat != member.seat()) {
             let (peer, incarnation) = (self.peers.entry(seat).or_default(), member.incarnation_of(seat));
             if peer.incarnation != incarnation {
@@ -165,7 +159,7 @@ impl Peers {
                     if peer.stock.as_ref().is_none_or(|known| known.serial < stock.serial) =>
                 {
                     // Only the receiver's settings name the readers.
-                    if end == NodeId::SENDER && member.leader() == Some(seat) {
+                    if end == Role::Sender && member.leader() == Some(seat) {
                         let own = |name: &String| (name.clone(), *retention.confirmations.get(name).unwrap_or(&0));
                         retention.confirmations = stock.confirmations.keys().map(own).collect();
                     }

@@ -1,6 +1,6 @@
 //! The receiver's course through one session: grant it, hear the sender's verdict, then take its items.
 
-use scree_base::{Instant, NodeId};
+use scree_base::Instant;
 
 use super::gate::Gate;
 use super::ledger::Ledger;
@@ -16,7 +16,7 @@ use crate::wire::{
     Claim, Echo, Extent, Grant, Holder, Item, Kind, Lineage, Partial, Remark, Session, Speaker, Standing, Testimony,
     Tip, Verdict,
 };
-use crate::{Mark, Revision, Stop};
+use crate::{Mark, Revision, Role, Stop};
 
 /// One session.
 pub struct SessionState {
@@ -290,7 +290,7 @@ impl Receiver {
     /// Goes over to the sender's next leader, if `heard` is from one. That sends the same chain, so the queue stays.
     fn follow_leg(&mut self, heard: Session) {
         let Some(session_state) = &mut self.session_state else { return };
-        if let Some(leg) = session_state.leg.following(NodeId::SENDER, heard).filter(|&leg| leg != session_state.leg) {
+        if let Some(leg) = session_state.leg.following(Role::Sender, heard).filter(|&leg| leg != session_state.leg) {
             (session_state.leg, session_state.inbox, session_state.asked) = (leg, Inbox::default(), 0);
             (session_state.far_stop, session_state.is_stray) = (None, false);
             self.ledger.drop_unfinished_request();

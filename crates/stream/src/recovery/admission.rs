@@ -1,13 +1,13 @@
 //! Whether a session may open. It may if the anchors can be believed, and the log has all that they have seen.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::NodeId;
 use scree_log::Span;
 
 use super::lineage::{Generation, Lineage};
 use super::overrule::{Loss, Order, Pairing, Release, Shown};
 use super::reused::{Reused, RollbackId};
 use super::writer_epochs::{Saved, WriterEpoch, WriterEpochs};
+use crate::Role;
 use crate::Stop;
 use crate::limits::ANCHORED_INCARNATIONS_MAX;
 
@@ -229,7 +229,7 @@ impl Meeting {
 
     /// The rule. `first_lacked` gives the first position up to a tip that the log lacks, or has another message at.
     pub fn check(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Result<(), Stop> {
-        let ends = [(NodeId::SENDER, self.sender), (NodeId::RECEIVER, self.receiver)];
+        let ends = [(Role::Sender, self.sender), (Role::Receiver, self.receiver)];
         if ends
             .iter()
             .any(|(end, testimony)| !self.releases(*end, Release::Saved) && first_lacked(testimony.output).is_some())
@@ -242,7 +242,7 @@ impl Meeting {
         let is_owed = self.cold_tail.is_none_or(|tail| first_lacked(tail.committed).is_some());
         let unsaved = self
             .lacked_of_accepted(first_lacked)
-            .filter(|_| is_owed && !self.releases(NodeId::SENDER, Release::Accepted));
+            .filter(|_| is_owed && !self.releases(Role::Sender, Release::Accepted));
         unsaved.map_or(Ok(()), |Span { first, last }| Err(Stop::AcceptedMissing { first, last }))
     }
 
@@ -333,11 +333,11 @@ impl Meeting {
 
     /// Whether an operator has been shown where the logs end, and has given up whatever may have followed.
     fn is_end_chosen(&self) -> bool {
-        self.releases(NodeId::SENDER, Release::Unseen) && self.releases(NodeId::RECEIVER, Release::Unseen)
+        self.releases(Role::Sender, Release::Unseen) && self.releases(Role::Receiver, Release::Unseen)
     }
 
     /// Whether the log may lack that much of what this end's anchor stands for.
-    fn releases(&self, end: NodeId, release: Release) -> bool {
+    fn releases(&self, end: Role, release: Release) -> bool {
         self.orders().any(|order| order.releases[end.index()] >= release && order.kept_through <= self.logs_end)
     }
 

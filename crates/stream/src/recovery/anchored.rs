@@ -1,13 +1,14 @@
 //! What an end's anchor remembers of its sessions, and how that gets to the disks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::{NodeId, PublicKey};
+use scree_base::PublicKey;
 use scree_group::{Introduction, RecoveryEpoch, Roster, Witness};
 
 use super::admission::{Ancestry, Assurance, Meeting, Terms, Testimony, Tip};
 use super::lineage::{Generation, Lineage};
 use super::overrule::Overrule;
 use super::reused::Reused;
+use crate::Role;
 
 /// The front of a public key. Keys that share it count as one, which can only refuse a replacement.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -176,9 +177,9 @@ impl AnchorState {
     }
 
     /// Each end keeps the other's demand too, and a word about its own clients leaves that alone.
-    pub fn allowing_plain_clients(self, end: NodeId) -> AnchorState {
+    pub fn allowing_plain_clients(self, end: Role) -> AnchorState {
         match end {
-            NodeId::SENDER => AnchorState { bookmarks: Bookmarks::Waived, ..self },
+            Role::Sender => AnchorState { bookmarks: Bookmarks::Waived, ..self },
             _ => AnchorState {
                 reused: self.reused.map(|reused| Reused { allows_plain_clients: true, ..reused }),
                 ..self
@@ -277,7 +278,7 @@ mod tests {
     fn leave_for_plain_producers_keeps_the_senders_copy_of_a_rollback() {
         let reused = Some(Reused::after_rollback(None, scree_log::Span::new(11, 20), Default::default()));
         let state = AnchorState { reused, bookmarks: Bookmarks::Required, ..AnchorState::default() };
-        let allowed = state.allowing_plain_clients(NodeId::SENDER);
+        let allowed = state.allowing_plain_clients(Role::Sender);
         assert_eq!((allowed.bookmarks, allowed.reused), (Bookmarks::Waived, reused));
     }
 }

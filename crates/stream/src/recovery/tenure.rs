@@ -4,12 +4,12 @@
 //! on with the session that the group has committed. Only the numbering of items begins anew, in a new *leg*.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::NodeId;
 use scree_group::{Introduction, Member, RecoveryEpoch};
 
 use super::anchored::{Anchoring, Holder};
 use super::lineage::Generation;
 use super::reach::{GroupReach, Recollection};
+use crate::Role;
 use crate::wire::{Ballot, Session};
 
 /// One term as leader.
@@ -92,7 +92,7 @@ impl Tenure {
     }
 
     /// The last leader's session, in a leg of this one's.
-    pub fn inherited(&self, end: NodeId, anchoring: &Anchoring) -> Option<Handoff> {
+    pub fn inherited(&self, end: Role, anchoring: &Anchoring) -> Option<Handoff> {
         let mut handoff = self.committed.flatten().filter(|it| it.generation.lineage() == anchoring.lineage)?;
         // A session lies within one recovery epoch, which is the term's upper half.
         let (own, number) = (&mut handoff.leg.numbers[end.index()], self.term as u32);
@@ -125,7 +125,7 @@ impl Leg {
     }
 
     /// The leg with the `far` end's leader of `heard`, unless that is an earlier one. `None` for another session.
-    pub fn following(mut self, far: NodeId, heard: Session) -> Option<Leg> {
+    pub fn following(mut self, far: Role, heard: Session) -> Option<Leg> {
         let mixed = Some(self.first.0 ^ heard.0).filter(|&mixed| mixed as u64 == 0)?;
         let known = &mut self.numbers[far.index()];
         *known = (*known).max([mixed >> 96, mixed >> 64][far.index()] as u32);
@@ -142,9 +142,9 @@ mod tests {
         let first = Leg::first(Session(0x0123_4567_89ab_cdef_0f1e_2d3c_4b5a_6978));
         let (senders, receivers) = (Leg { numbers: [7, 0], ..first }, Leg { numbers: [0, 3], ..first });
         let both = Some(Leg { numbers: [7, 3], ..first });
-        assert_eq!(senders.following(NodeId::RECEIVER, receivers.session()), both);
-        assert_eq!(receivers.following(NodeId::SENDER, senders.session()), both);
-        assert_eq!(senders.following(NodeId::SENDER, first.session()), Some(senders));
-        assert_eq!(senders.following(NodeId::RECEIVER, Session(5)), None);
+        assert_eq!(senders.following(Role::Receiver, receivers.session()), both);
+        assert_eq!(receivers.following(Role::Sender, senders.session()), both);
+        assert_eq!(senders.following(Role::Sender, first.session()), Some(senders));
+        assert_eq!(senders.following(Role::Receiver, Session(5)), None);
     }
 }

@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
-use scree_base::{Instant, NodeId};
+use scree_base::Instant;
 use scree_group::{Member, Seat, Standing};
 
+use crate::Role;
 use crate::Settings;
 use crate::limits::BACKFILL_ROOM_SEGMENTS;
 
@@ -23,8 +24,8 @@ pub struct Headroom {
 }
 
 impl Headroom {
-    pub fn new(end: NodeId, settings: &Settings) -> Headroom {
-        let waits = end == NodeId::RECEIVER && !settings.readers.is_empty() && !settings.drop_unconfirmed;
+    pub fn new(end: Role, settings: &Settings) -> Headroom {
+        let waits = end == Role::Receiver && !settings.readers.is_empty() && !settings.drop_unconfirmed;
         let bytes = settings.segment_bytes.saturating_mul(BACKFILL_ROOM_SEGMENTS - 1) as usize;
         Headroom { bytes: waits.then_some(bytes), doubted_until: Instant::START, is_lacking: false }
     }

@@ -59,7 +59,7 @@ impl<E: Machine> Seated<E> {
         settings: Settings,
         seed: [u8; 32],
     ) -> Result<(Seated<E>, Store), OpenError> {
-        let identity = Identity::new(E::END, charter, key)?;
+        let identity = Identity::new(E::ROLE, &settings, charter, key)?;
         let (replica, store) = Replica::open(now, (disk, anchor), identity, roster, settings, seed)?;
         Ok((Seated(Place::Member(replica.into())), store))
     }
@@ -111,7 +111,7 @@ impl<E: Machine> Seated<E> {
 
     /// The same for [`allow_plain_clients`](crate::allow_plain_clients).
     pub fn allow_plain_clients(&mut self) -> bool {
-        self.order(|anchor| *anchor = anchor.allowing_plain_clients(E::END))
+        self.order(|anchor| *anchor = anchor.allowing_plain_clients(E::ROLE))
     }
 
     /// `None` for a lone end.

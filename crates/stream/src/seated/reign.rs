@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use scree_base::{Instant, NodeId};
+use scree_base::Instant;
 use scree_group::{Introduction, Member, Read, Refusal};
 
 use super::applied::{Applied, Note};
@@ -17,7 +17,7 @@ use super::proposals::{Proposals, note};
 use crate::endpoint::Machine;
 use crate::job::{Outcome, Task};
 use crate::recovery::anchored::Holder;
-use crate::{Done, Job, MeshCall, Worker};
+use crate::{Done, Job, MeshCall, Role, Worker};
 
 /// Between a sender's commit markers, while further batches follow. Only the answer "accepted" waits for them.
 const SENDERS_MARKER_GAP: Duration = Duration::from_millis(20);
@@ -53,7 +53,7 @@ impl<E: Machine> Reign<E> {
         Reign {
             term,
             last_introduction: machine.shared().tenure.introduction,
-            vouched: (E::END != NodeId::SENDER || machine.shared().tenure.is_cold()).then_some(0),
+            vouched: (E::ROLE != Role::Sender || machine.shared().tenure.is_cold()).then_some(0),
             machine,
             proposals: Proposals::default(),
             confirmed: None,
@@ -81,16 +81,16 @@ impl<E: Machine> Reign<E> {
     }
 
     pub fn handle_status(&mut self, now: Instant, status: Bytes, member: &mut Member) {
-        match E::END {
-            NodeId::SENDER => self.machine.handle_status(now, status),
+        match E::ROLE {
+            Role::Sender => self.machine.handle_status(now, status),
             _ => self.statuses.push(member, status),
         }
     }
 
     pub fn poll_mesh(&mut self, member: &mut Member) -> Option<MeshCall> {
-        match (E::END, self.machine.poll_mesh()) {
-            (NodeId::SENDER, Some(MeshCall::SetStatus(status))) => self.statuses.push(member, status),
-            (NodeId::SENDER, None) => {}
+        match (E::ROLE, self.machine.poll_mesh()) {
+            (Role::Sender, Some(MeshCall::SetStatus(status))) => self.statuses.push(member, status),
+            (Role::Sender, None) => {}
             (_, call) => return call,
         }
         self.statuses.pop(self.confirmed).map(MeshCall::SetStatus)
@@ -99,7 +99,7 @@ impl<E: Machine> Reign<E> {
     /// Tells the machine what the group has done.
     pub fn settle(&mut self, now: Instant, member: &mut Member, applied: &Applied) {
         self.machine.shared().tenure.stored = member.stored().map_or(0, |point| point.position);
-        if E::END == NodeId::RECEIVER && !self.machine.shared().tenure.is_cold() {
+        if E::ROLE == Role::Receiver && !self.machine.shared().tenure.is_cold() {
             // A cold start shows readers no more than that, and a restored group must know all that it has answered.
             self.proposals.vouch(member, applied, None);
             self.proposals.await_vouching(member);
@@ -107,10 +107,10 @@ impl<E: Machine> Reign<E> {
         while let Some(commit) = self.proposals.poll_done(member, applied) {
             self.machine.handle_done(now, Done(Outcome::Commit(Ok(commit))));
         }
-        if E::END == NodeId::SENDER && !self.machine.shared().tenure.is_cold() {
+        if E::ROLE == Role::Sender && !self.machine.shared().tenure.is_cold() {
             self.vouch_for_sender(now, member, applied);
         }
-        while E::END == NodeId::RECEIVER
+        while E::ROLE == Role::Receiver
             && let Some(status) = self.statuses.pop(self.confirmed)
         {
             self.machine.handle_status(now, status);

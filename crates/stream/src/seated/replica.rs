@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Incarnation, Instant, NodeId, SecretKey, Signed, Verified, decode, encode};
+use scree_base::{Charter, Incarnation, Instant, SecretKey, Signed, Verified, decode, encode};
 use scree_group::{Config, Event, Fitness, Member, Rank, Refusal, Roster, TICK};
 use scree_log::Disk;
 
@@ -99,7 +99,7 @@ impl<E: Machine> Replica<E> {
             anchor.iter().try_for_each(|anchor| retire_if_left_over(&*disk, &**anchor))?;
         }
         let (store, recovered, backfiller) =
-            Store::open_member(E::END, disk, anchor, &settings, rng.random(), |lone| {
+            Store::open_member(E::ROLE, disk, anchor, &settings, rng.random(), |lone| {
                 encode(&Notes::of(lone, &roster))
             })?;
         let (key, log_bytes_max) = (identity.key.public().signing, settings.group_log_bytes_max());
@@ -111,7 +111,7 @@ impl<E: Machine> Replica<E> {
             compacted: 0,
             told_saved: 0,
             farewell: None,
-            headroom: Headroom::new(E::END, &settings),
+            headroom: Headroom::new(E::ROLE, &settings),
             anchored: store.anchored_reach(),
             given_up: GivenUp::default(),
             was_drained,
@@ -228,7 +228,7 @@ impl<E: Machine> Replica<E> {
     fn lead(&mut self, term: u64) {
         let mut backfiller = self.take_backfiller();
         backfiller.lead();
-        let needs_confirming = E::END == NodeId::RECEIVER && self.member.introduction().needs_recovery_epoch;
+        let needs_confirming = E::ROLE == crate::Role::Receiver && self.member.introduction().needs_recovery_epoch;
         self.applied.save_through(if needs_confirming { self.member.vouched_by_any() } else { 0 });
         let (recollection, mut recovered) = (self.recollect(), self.applied.recovered(needs_confirming));
         if let Some(Recollection { furthest, is_log_old: true, .. }) = recollection {
@@ -296,7 +296,7 @@ impl<E: Machine> Replica<E> {
     /// A term has one leader. So if the terms follow on, nobody has had a higher receipt in between.
     fn inherit_receipt(&mut self) {
         let Some(Role::Leader(reign)) = &mut self.role else { return };
-        if E::END != NodeId::SENDER || reign.has_inherited {
+        if E::ROLE != crate::Role::Sender || reign.has_inherited {
             return;
         }
         let farewell_of = |seat| decode::<SoftState>(self.member.soft_state(seat)).ok()?.farewell;

@@ -1,7 +1,7 @@
 //! The sender's course through one session: compare the logs, make up the difference, then stream.
 
 use bytes::Bytes;
-use scree_base::{BadSignature, Instant, NodeId, Signed, Verified};
+use scree_base::{BadSignature, Instant, Signed, Verified};
 
 use super::Sender;
 use super::backlog::Backlog;
@@ -21,7 +21,7 @@ use crate::wire::{
     Ballot, Echo, Extent, FarAnchor, Generation, Grant, Holder, Holes, Item, Kind, Pairing, Partial, Piece,
     Predecessor, RecoveryEpoch, Remark, RollbackId, Session, Shown, Speaker, Standing, Testimony, Tip, Verdict,
 };
-use crate::{Mark, Receipt, Revision, Stop};
+use crate::{Mark, Receipt, Revision, Role, Stop};
 
 pub struct SessionState {
     leg: Leg,
@@ -318,7 +318,7 @@ impl Sender {
     /// Goes over to the receiver's next leader, if `heard` is from one. Says whether it is of a leg that is over.
     pub(super) fn follow_leg(&mut self, heard: Session) -> bool {
         let Some(session_state) = self.session_state.as_mut().filter(|it| it.is_streaming()) else { return false };
-        let Some(leg) = session_state.leg.following(NodeId::RECEIVER, heard) else { return false };
+        let Some(leg) = session_state.leg.following(Role::Receiver, heard) else { return false };
         if leg != session_state.leg {
             (session_state.leg, session_state.inbox, session_state.asked) = (leg, Inbox::default(), 0);
             self.begin_leg(leg.session());
@@ -709,7 +709,8 @@ impl Sender {
         let saved = self.backlog.save(receipt);
         self.last_receipt = Some(receipt.signed().clone());
         self.saved_in_this_incarnation = self.backlog.tip(receipt.mark.position);
-        let proof = self_contained(self.identity.certificate(receipt.signer()), receipt);
+        let certificate = self.identity.certificate(receipt.signer());
+        let proof = self_contained(certificate, receipt, self.settings.declaration.as_ref());
         // No producer may have heard of more than this receipt covers.
         let may_open_early = self.session_state.as_ref().is_some_and(|session_state| match &self.tenure {
             Some(tenure) => session_state.stage == Stage::CaughtUp && !tenure.has_torn_request,

@@ -4,11 +4,11 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::NodeId;
 use scree_log::{Disk, Register};
 
 use super::OpenError;
 use super::kept::Kept;
+use crate::Role;
 use crate::StreamId;
 use crate::job::Term;
 use crate::recovery::admission::Tip;
@@ -93,6 +93,11 @@ impl Anchor {
         Ok(Anchor { kept, record, is_foreign, folder, kept_state, state, guest, folders_stream: stream })
     }
 
+    /// That of its files, also if it is foreign.
+    pub fn found_stream(&self) -> Option<StreamId> {
+        self.kept.get().and_then(|record| record.stream)
+    }
+
     /// Whether no later format has had a session with it yet.
     pub fn is_of_format_4(anchor: Arc<dyn Disk>) -> bool {
         Register::open(anchor, "session").is_ok_and(|(_, state)| state.is_some_and(|it| it.len() < Padded::BYTES))
@@ -171,7 +176,7 @@ impl Anchor {
         self.kept_state.update(Padded(AnchorState { overrule, has_missed_sessions, ..state })).map_err(of_anchor)
     }
 
-    pub fn allow_plain_clients(&mut self, end: NodeId) -> io::Result<()> {
+    pub fn allow_plain_clients(&mut self, end: Role) -> io::Result<()> {
         self.keep_state(self.state.unwrap_or_default().allowing_plain_clients(end))
     }
 

@@ -3,13 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use scree_base::NodeId;
 use scree_log::{Cursor, Disk, Log, SimDisk, Span, Spans};
 
 use super::leftovers::stored_checkpoint;
 use super::{OpenError, Store, lock};
 use crate::batch::Batch;
-use crate::{Mark, Settings, StreamId};
+use crate::{Mark, Role, Settings, StreamId};
 
 /// Opening changes a folder, so one that must stay as it is comes as an [`Overlay`](scree_log::Overlay).
 pub struct Backup {
@@ -24,7 +23,7 @@ pub struct Backup {
 
 impl Backup {
     /// Reads only what a start reads. Gives `None` if the folder has no stream yet.
-    pub fn open(end: NodeId, disk: Arc<dyn Disk>, settings: &Settings) -> Result<Option<Backup>, OpenError> {
+    pub fn open(end: Role, disk: Arc<dyn Disk>, settings: &Settings) -> Result<Option<Backup>, OpenError> {
         let Some(checkpoint) = stored_checkpoint(disk.clone())? else { return Ok(None) };
         // No record is written, so the seed needs no secrecy.
         let (store, dropped) = if scree_group::is_founded(disk.clone())? {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use scree_base::NodeId;
 use scree_log::{Appender, Cursor, Log, ParityKeeper, Span, Spans};
 
 use super::ages::Ages;
@@ -21,10 +20,10 @@ use crate::job::{Chore, Inventory, Kinship, Replacement, Tend, Yield};
 use crate::recovery::base::Base;
 use crate::retention::{Limits, Retention, Watermarks};
 use crate::wire::Backfill;
-use crate::{Mark, Settings};
+use crate::{Mark, Role, Settings};
 
 pub struct Chores {
-    node: NodeId,
+    role: Role,
     log: Log,
     limits: Limits,
     memory: Memory,
@@ -54,15 +53,15 @@ pub struct Chores {
 }
 
 impl Chores {
-    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory, ages: Ages) -> Chores {
+    pub fn new(role: Role, log: &Log, settings: &Settings, memory: Memory, ages: Ages) -> Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
         let scrubber = Scrubber::new(log, memory.damaged(), memory.scan_place());
         let (log, limits) = (log.clone(), Limits::of(settings));
         let (prunable_through, filled, bypassed, retries) = (0, None, None, Retries::default());
-        let unread_at_start = log.held().gaps_in(Span::new(memory.watermarks().of(node) + 1, log.unread_through()));
+        let unread_at_start = log.held().gaps_in(Span::new(memory.watermarks().of(role) + 1, log.unread_through()));
         Chores {
             unread_at_start,
-            node,
+            role,
             offcuts: Offcuts::open(&log),
             parity: ParityKeeper::new(&log),
             makes_parity: settings.parity,
@@ -234,7 +233,7 @@ impl Chores {
             self.expired(limits, tend.saved_position, is_full).min(limits.released(consent.confirmed))
         };
         let (own, receivers) =
-            (let_go(self.limits, is_full), let_go(consent.receivers_limits, is_full && self.node == NodeId::RECEIVER));
+            (let_go(self.limits, is_full), let_go(consent.receivers_limits, is_full && self.role == Role::Receiver));
         let unwanted = receivers.max(self.memory.watermarks().receiver);
         let due = own.min(needless).min(if consent.is_receiver_short { unwanted } else { u64::MAX });
         // Whatever kept these from the receiver may pass. Their files stay, and hold up no others.
@@ -244,7 +243,7 @@ impl Chores {
         let mut owed = tend.denied.clone();
         owed.remove(Span::new(0, excused.max(self.memory.watermarks().receiver)));
         // A file that the start could not read whole may have any position that is lacked.
-        let lacked = self.log.held().gaps_in(Span::new(due.max(self.memory.watermarks().of(self.node)) + 1, needless));
+        let lacked = self.log.held().gaps_in(Span::new(due.max(self.memory.watermarks().of(self.role)) + 1, needless));
         if !owed.is_empty() || !lacked.is_empty() {
             self.log.partly_read().iter().for_each(|file| owed.insert(file));
         }
@@ -255,7 +254,7 @@ impl Chores {
                 self.prunable_through = due;
                 break;
             }
-            if self.node == NodeId::SENDER && !checksums.take_from_file(last, || store.base()) {
+            if self.role == Role::Sender && !checksums.take_from_file(last, || store.base()) {
                 break;
             }
             // The sender prunes for the receiver too, where that would do the same.
@@ -293,10 +292,10 @@ impl Chores {
             }
             Head::Lone(lone) => (lone.checkpoint_mark().unwrap_or(Base::of(None).mark), 0),
         };
-        let (log, pruned_through, mut bytes_read) = (self.log.clone(), self.memory.watermarks().of(self.node), 0);
+        let (log, pruned_through, mut bytes_read) = (self.log.clone(), self.memory.watermarks().of(self.role), 0);
         loop {
             let held = log.held().without(self.scrubber.suspects());
-            let is_senders = self.node == NodeId::SENDER;
+            let is_senders = self.role == Role::Sender;
             let yardstick = Yardstick { log: &log, held, pruned_through, saved, recovery_epoch, is_senders };
             let Some(batches) = self.offcuts.tend(&yardstick, &mut bytes_read)? else { return Ok(()) };
             let filled = self.fill(store, batches.into_iter().map(|batch| batch.bytes).collect(), saved);
@@ -318,7 +317,7 @@ impl Chores {
     }
 
     fn watermark(&self) -> u64 {
-        self.memory.watermarks().of(self.node)
+        self.memory.watermarks().of(self.role)
     }
 
     fn finds(&self, extents: &VerifiedExtents) -> u32 {
@@ -333,7 +332,7 @@ impl Chores {
 
     fn damaged(&self) -> Spans {
         let mut damaged: Spans = self.log.damaged().iter().chain(self.scrubber.suspects().iter()).collect();
-        damaged.remove(Span::new(0, self.memory.watermarks().of(self.node)));
+        damaged.remove(Span::new(0, self.memory.watermarks().of(self.role)));
         damaged
     }
 

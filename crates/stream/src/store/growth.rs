@@ -6,7 +6,6 @@
 use std::io;
 use std::sync::Arc;
 
-use scree_base::NodeId;
 use scree_group::Rank;
 use scree_log::{Disk, Register, Ring, SimDisk, or_if_gone};
 
@@ -14,6 +13,7 @@ use super::anchor::of_anchor;
 use super::member_anchor::MemberAnchor;
 use super::state::encode_state;
 use super::{DRAINED, OpenError, Recovered, Store, format, milestone};
+use crate::Role;
 use crate::Settings;
 use crate::batch::{Batch, chain, whole_requests};
 use crate::checkpoint::Checkpoint;
@@ -26,7 +26,7 @@ const RETIRED: &str = "retired";
 const REPLACED: [&str; 4] = ["checkpoint", "term", "generation", "doubt"];
 
 pub fn grow_if_lone(
-    node: NodeId,
+    role: Role,
     disk: &Arc<dyn Disk>,
     anchor: Option<Arc<dyn Disk>>,
     settings: &Settings,
@@ -44,10 +44,10 @@ pub fn grow_if_lone(
     if may_be_lone && !scree_group::is_founded(disk.clone())? {
         // Without an anchor it is new, or a backup from before the group. That is an old disk like any other.
         let blank = || Arc::new(SimDisk::default()) as Arc<dyn Disk>;
-        let (store, mut lone) = Store::open(node, disk.clone(), anchor.clone().unwrap_or_else(blank), settings, seed)?;
+        let (store, mut lone) = Store::open(role, disk.clone(), anchor.clone().unwrap_or_else(blank), settings, seed)?;
         lone.is_drained = anchor.is_some() && anchored.iter().any(|name| name == DRAINED);
         anchor.iter().try_for_each(|_| check_whole(&lone))?;
-        found(node, disk, anchor.clone(), &store, &lone, &notes_of(&lone))?;
+        found(role, disk, anchor.clone(), &store, &lone, &notes_of(&lone))?;
     }
     anchor.iter().try_for_each(|anchor| retire(&**anchor).map_err(|error| OpenError::Disk(of_anchor(error))))
 }
@@ -98,7 +98,7 @@ fn check_whole(lone: &Recovered) -> Result<(), OpenError> {
 }
 
 fn found(
-    node: NodeId,
+    role: Role,
     disk: &Arc<dyn Disk>,
     anchor: Option<Arc<dyn Disk>>,
     store: &Store,
@@ -111,7 +111,7 @@ fn found(
     if store.log().unread_through() > end {
         return Err(scree_group::OpenError::Unreadable(end).into());
     }
-    if node == NodeId::RECEIVER {
+    if role == Role::Receiver {
         // No sender has counted what is unconfirmed as saved, unless the anchor has seen it output. So it is sent
         // again.
         let output = lone.anchored_saved.map(|(_, it)| it.mark).filter(|&mark| batches.iter().any(|it| it.end == mark));
@@ -123,7 +123,7 @@ fn found(
     let rank = Rank { term: lone.lineage.folder.epoch.min(u32::MAX.into()), index: end + 1 };
     if let Some(anchor) = anchor {
         let label = reach(lone, checkpoint.clone(), &batches, rank).label();
-        MemberAnchor::open(node, anchor)?.keep_beside(label, &mut || ())?;
+        MemberAnchor::open(role, anchor)?.keep_beside(label, &mut || ())?;
     }
     let start = (checkpoint.mark.position, encode_state(notes, &checkpoint));
     Ok(scree_group::found_with_batches(disk.clone(), store.log(), start, rank, batches.iter().map(Batch::record))?)

@@ -1,41 +1,31 @@
 //! The files that only a lone end has: its anchor, and the registers that a member has in its group's log.
 
+mod open;
+
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha20Rng;
-use scree_base::NodeId;
-use scree_log::{Appender, BadFile, Cut, Disk, Log, Origin, Record, Span, Spans, is_full};
+use scree_log::{Appender, BadFile, Cut, Log, Record, Span, Spans};
 
-use super::ages::Ages;
 use super::anchor::{Anchor, of_anchor};
-use super::chores::Chores;
 use super::extents::VerifiedExtents;
 use super::kept::Kept;
-use super::legacy::registers as legacy;
-use super::memory::{Memory, gone_through};
 use super::milestone::{Milestone, Milestones};
 use super::mirror::Mirror;
 use super::pruned::{EpochWatermarks, Pruned};
-use super::reach::{Reach, Standing};
-use super::reserve::Reserve;
-use super::stamps::{Released, Stamps};
+use super::reach::Reach;
 use super::unconfirmed_tail::UnconfirmedTail;
-use super::unsaved::writer_epoch_of;
-use super::{Head, OpenError, Recovered, Store, invalid, lock};
-use crate::batch::{Batch, chain};
+use super::{invalid, lock};
+use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::job::{Commit, Term};
-use crate::limits::{MILESTONE_SEGMENTS, REPLAY_BYTES};
 use crate::progress::ReaderRecords;
-use crate::recovery::admission::Tip;
 use crate::recovery::base::Base;
 use crate::recovery::lineage::Lineage;
 use crate::recovery::writer_epochs::Saved;
 use crate::retention::Watermarks;
-use crate::{Mark, Revision, Settings};
+use crate::{Mark, Revision};
 
 pub struct Lone {
     log: Log,
@@ -58,184 +48,6 @@ pub struct Lone {
     milestone_bytes: u64,
     unconfirmed_tail: Mutex<UnconfirmedTail>,
     has_appended: AtomicBool,
-}
-
-impl Store {
-    pub(crate) fn open(
-        node: NodeId,
-        disk: Arc<dyn Disk>,
-        anchor_disk: Arc<dyn Disk>,
-        settings: &Settings,
-        seed: [u8; 32],
-    ) -> Result<(Store, Recovered), OpenError> {
-        Reserve::lend_to_start(&*disk, seed, |seed| {
-            Store::try_open(node, disk.clone(), anchor_disk.clone(), settings, seed)
-        })
-    }
-
-    fn try_open(
-        node: NodeId,
-        disk: Arc<dyn Disk>,
-        anchor_disk: Arc<dyn Disk>,
-        settings: &Settings,
-        seed: [u8; 32],
-    ) -> Result<(Store, Recovered), OpenError> {
-        if scree_group::is_founded(disk.clone())? {
-            return Err(OpenError::NotLone);
-        }
-        let term = Kept::<Term>::open(disk.clone(), "term")?;
-        let mut checkpoint = Kept::<Checkpoint>::open(disk.clone(), "checkpoint")?;
-        let mut stamps = Stamps::open(disk.clone(), legacy::stamps(disk.clone())?)?;
-        let milestones = Milestones::open(disk.clone(), &mut checkpoint, &mut stamps)?;
-        let anchor = Anchor::open(disk.clone(), anchor_disk.clone(), checkpoint.get().map(|it| it.stream))?;
-        let anchored_reach = Reach::open(anchor_disk.clone(), anchor.lineage(), anchor.may_have_lost_note())?;
-        let mut unconfirmed_tail = UnconfirmedTail::open(disk.clone())?;
-        let files = scree_log::drop_earlier_versions(&*disk)?;
-        let checkpoint_position = checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position);
-        let unvouched = if node == NodeId::RECEIVER { scree_log::unvouched(&*disk, &files)? } else { Vec::new() };
-        unconfirmed_tail.begin(unvouched, checkpoint_position)?;
-        let origin = if node == NodeId::RECEIVER { Origin::Final } else { Origin::Tentative };
-        let log =
-            Log::open_with_unconfirmed(disk.clone(), files, settings.segment_bytes, seed, origin, |_, unvouched| {
-                unconfirmed_tail.covers(unvouched)
-            })?;
-        // Otherwise the note says how far the log went.
-        let is_unnoted = anchor.stream().is_none() || anchor.lineage().folder > anchor.lineage().anchor;
-        let unreadable_end = (node == NodeId::SENDER && is_unnoted && log.has_unreadable_end()).then_some(0);
-        let head = Appender::urgent(&log);
-        let ages = Ages::open(disk.clone(), checkpoint_position)?;
-        let mut memory = Memory::open(node, disk.clone(), &log.held())?;
-        let stream = checkpoint.get().map(|it| it.stream).or(anchor.stream());
-        let has_anchored_refusals = node == NodeId::RECEIVER && memory.anchor_refusals(anchor_disk.clone(), stream)?;
-        let gone = gone_through(&log);
-        memory.cut_watermarks(checkpoint.get().map(|it| stamps.watermarks_in(it, gone)).unwrap_or_default())?;
-        let mut revision = Kept::open(anchor_disk.clone(), "revision").map_err(Anchor::refuse)?;
-        let lacks_origin =
-            || node == NodeId::SENDER && revision.get().is_none() && Anchor::is_of_format_4(anchor_disk.clone());
-        if let Some(stream) = anchor.stream().filter(|_| lacks_origin()) {
-            // Format 4 kept none before the first change. If this fails it counts as lost, which is safe.
-            revision.set(Revision::origin(stream)).ok();
-        }
-        let readers = open_readers(&anchor_disk, node == NodeId::RECEIVER && !settings.readers.is_empty())
-            .map_err(Anchor::refuse)?;
-        let pruned = Pruned::open(anchor_disk.clone())?;
-        let deposit = Kept::open_or_discard(anchor_disk.clone(), "deposit").map_err(Anchor::refuse)?;
-        if let Some(checkpoint) = checkpoint.get() {
-            memory.raise_watermarks(pruned.watermarks_in(checkpoint).at_most(gone.min(checkpoint_position)))?;
-        }
-        let retention = stamps.limit(memory.retention(), checkpoint.get());
-        let start = checkpoint.get().map(|checkpoint| checkpoint.mark);
-        // A backup that began on an empty folder has one segment and no checkpoint. All of it is read into memory.
-        if start.is_none() && log.bytes() > settings.segment_bytes.saturating_add(REPLAY_BYTES) {
-            return Err(OpenError::NoCheckpoint);
-        }
-        if start.is_some_and(|it| log.followed_by(settings.window_bytes, milestones.unproven_position) > it.position) {
-            return Err(OpenError::TwoHistories);
-        }
-        let (mut extents, mut batches, own_through) =
-            VerifiedExtents::open(node, stamps, &log, checkpoint.get(), Released::of(&retention))?;
-        let (written, mut ring, mut mirror) = (anchored_reach.written(), Vec::new(), None);
-        let mut tips = [Tip::default(); 2];
-        if node == NodeId::SENDER {
-            let (noted, salt) = (
-                (anchored_reach.ring(), anchor.lineage(), anchor.is_overruled()),
-                ChaCha20Rng::from_seed(seed).random(),
-            );
-            let (mut opened, unsaved) = Mirror::open(anchor_disk, noted, (start, batches), salt)?;
-            unsaved.dead_after.into_iter().for_each(|position| extents.hide_after(position));
-            let saved = anchored_reach.saved().map(|(_, saved)| saved);
-            tips = [written.position, opened.sent_through(&anchored_reach)]
-                .map(|position| Tip { position, writer_epoch: writer_epoch_of(position, saved, &unsaved.all_noted) });
-            if let Some(start) = start.filter(|_| !anchor.is_foreign() && !anchored_reach.is_lost()) {
-                opened.fill(&anchored_reach, start, &unsaved.batches)?;
-            }
-            (batches, ring, mirror) = (unsaved.batches, unsaved.noted, Some(Mutex::new(opened)));
-        }
-        let mirrored = batches.last().filter(|_| mirror.is_some()).map_or(0, |last| last.end.position);
-        let reach = log.reach().max(mirrored);
-        if node == NodeId::RECEIVER {
-            // Nothing links what follows a gap to the receipt, and the sender sends those positions again.
-            extents.hide_after(
-                start.map_or(0, |start| chain(&batches, start).last().map_or(start, |batch| batch.end).position),
-            );
-        }
-        if extents.are_stored() {
-            legacy::remove_leftovers(&*disk)?;
-        }
-        let due = Span::new(memory.watermarks().of(node) + 1, checkpoint_position);
-        let output = anchored_reach.saved().map(|(generation, saved)| (generation, saved.into())).unwrap_or_default();
-        let id = ChaCha20Rng::from_seed(seed).random();
-        let [state, if_sent] = tips.map(|accepted| anchor.state(id, [output, (written.generation, accepted)]));
-        let recovered = Recovered {
-            term: anchor.restore(term.get().copied().unwrap_or_default()),
-            lineage: Lineage {
-                is_short: anchored_reach.is_beyond(reach.max(start.map_or(0, |start| start.position))),
-                ..anchor.lineage()
-            },
-            anchor: state,
-            sent: if_sent.accepted,
-            anchored_stream: anchor.stream(),
-            is_drained: false,
-            anchored_agreement: anchor.agreed(),
-            has_anchored_refusals,
-            revision: revision.get().copied(),
-            deposit: deposit.get().cloned().unwrap_or_default(),
-            readers: readers
-                .get()
-                .map(|it| if anchor.is_foreign() { ReaderRecords::lost() } else { it.clone() })
-                .unwrap_or_default(),
-            is_foreign: anchor.is_foreign(),
-            retention,
-            checkpoint: checkpoint.get().cloned(),
-            holes: log.held().without(&memory.damaged()).gaps_in(due),
-            held: log.held().without(&memory.damaged()),
-            batches,
-            ring,
-            own_through,
-            reach,
-            unread_through: log.unreadable().iter().map(|span| span.last).fold(log.unread_through(), u64::max),
-            anchored_saved: anchor.stream().and(anchored_reach.saved()),
-            has_credit: anchored_reach.ring().is_some_and(|marks| marks.standing == Standing::MayBeSaved),
-            unconfirmed_from: unconfirmed_tail.first().or(unreadable_end),
-        };
-        let extents = Arc::new(Mutex::new(extents));
-        let lone = Lone {
-            log: log.clone(),
-            head: if node == NodeId::RECEIVER { head.vouching() } else { head }.into(),
-            milestones: milestones.into(),
-            milestone_bytes: settings.segment_bytes.saturating_mul(MILESTONE_SEGMENTS),
-            unconfirmed_tail: unconfirmed_tail.into(),
-            extents: extents.clone(),
-            has_appended: AtomicBool::new(false),
-            term: term.into(),
-            anchor: anchor.into(),
-            reach: anchored_reach,
-            pruned: pruned.into(),
-            revision: revision.into(),
-            readers: readers.into(),
-            deposit: deposit.into(),
-            mirror,
-            checkpoint: checkpoint.into(),
-        };
-        let (reserve, chores) = (Reserve::open(disk, node, settings), Chores::new(node, &log, settings, memory, ages));
-        Ok((Store::new(log, Head::Lone(lone.into()), extents, reserve, chores), recovered))
-    }
-}
-
-/// The stream can do without them, so damage only keeps exclusive readers waiting for an operator.
-/// If they will be needed, the files are made now, while there may be room.
-fn open_readers(anchor: &Arc<dyn Disk>, are_needed: bool) -> io::Result<Kept<ReaderRecords>> {
-    match Kept::open(anchor.clone(), "readers") {
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            let mut kept = Kept::open_or_discard(anchor.clone(), "readers")?;
-            kept.set(ReaderRecords::lost()).map(|()| kept)
-        }
-        Ok(mut kept) if are_needed && kept.get().is_none() => match kept.set(ReaderRecords::default()) {
-            Err(error) if !is_full(&error) => Err(error),
-            _ => Ok(kept),
-        },
-        opened => opened,
-    }
 }
 
 impl Lone {

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Malformed, NodeId};
+use scree_base::Malformed;
 use scree_group::{Hooks, Label, OnDamage, Snapshot};
 use scree_log::{Disk, Log, Origin};
 
@@ -19,7 +19,8 @@ use super::member_anchor::MemberAnchor;
 use super::memory::{Memory, gone_through};
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
-use super::{Head, OpenError, Recovered, Store, decode_state, growth, invalid, lock};
+use super::{Head, OpenError, Recovered, Store, check_streams, decode_state, growth, invalid, lock};
+use crate::Role;
 use crate::Settings;
 use crate::backfill::Backfiller;
 use crate::checkpoint::Checkpoint;
@@ -44,7 +45,7 @@ struct InStep<'a> {
 impl Store {
     /// A lone end's folder first becomes a member's, with the notes that `notes_of` makes of what it and its anchor hold.
     pub(crate) fn open_member(
-        node: NodeId,
+        role: Role,
         disk: Arc<dyn Disk>,
         anchor: Option<Arc<dyn Disk>>,
         settings: &Settings,
@@ -52,12 +53,12 @@ impl Store {
         notes_of: impl Fn(&Recovered) -> Vec<u8>,
     ) -> Result<(Store, scree_group::Recovered, Backfiller), OpenError> {
         Reserve::lend_to_start(&*disk, seed, |seed| {
-            Store::try_open_member(node, disk.clone(), anchor.clone(), settings, seed, &notes_of)
+            Store::try_open_member(role, disk.clone(), anchor.clone(), settings, seed, &notes_of)
         })
     }
 
     fn try_open_member(
-        node: NodeId,
+        role: Role,
         disk: Arc<dyn Disk>,
         anchor: Option<Arc<dyn Disk>>,
         settings: &Settings,
@@ -65,9 +66,9 @@ impl Store {
         notes_of: impl FnOnce(&Recovered) -> Vec<u8>,
     ) -> Result<(Store, scree_group::Recovered, Backfiller), OpenError> {
         let mut rng = ChaCha20Rng::from_seed(seed);
-        scree_group::check_end(disk.clone(), node)?;
-        growth::grow_if_lone(node, &disk, anchor.clone(), settings, rng.random(), notes_of)?;
-        let anchor = anchor.map(|it| MemberAnchor::open(node, it)).transpose()?.map(Mutex::new);
+        scree_group::check_end(disk.clone(), settings.site_of(role))?;
+        growth::grow_if_lone(role, &disk, anchor.clone(), settings, rng.random(), notes_of)?;
+        let anchor = anchor.map(|it| MemberAnchor::open(role, it)).transpose()?.map(Mutex::new);
         let files = scree_log::drop_earlier_versions(&*disk)?;
         let log = Log::open_with_unconfirmed(
             disk.clone(),
@@ -83,9 +84,10 @@ impl Store {
             scree_group::Store::open_within(disk.clone(), log.clone(), OnDamage::Truncate, bytes_max)?;
         let checkpoint = checkpoint_in(&recovered.snapshot)?;
         let (checkpoint, position) = (checkpoint.as_ref(), recovered.snapshot.point.position);
+        check_streams(settings, checkpoint.map(|it| it.stream))?;
 
         let stamps = Stamps::open(disk.clone(), legacy::stamps(disk.clone())?)?;
-        let mut memory = Memory::open(node, disk.clone(), &log.held())?;
+        let mut memory = Memory::open(role, disk.clone(), &log.held())?;
         memory.cut_watermarks(checkpoint.map(|it| stamps.watermarks_in(it, gone_through(&log))).unwrap_or_default())?;
         let mut retention = stamps.limit(memory.retention(), checkpoint);
         let extents = VerifiedExtents::open_member(stamps, &log, checkpoint, Released::of(&retention))?;
@@ -98,11 +100,11 @@ impl Store {
         }
 
         let base = Arc::new(Base::of(checkpoint));
-        let backfiller = Backfiller::of_member(node, retention, log.held().without(&memory.damaged()), base.clone());
-        let chores = Chores::new(node, &log, settings, memory, Ages::open(disk.clone(), position)?);
+        let backfiller = Backfiller::of_member(role, retention, log.held().without(&memory.damaged()), base.clone());
+        let chores = Chores::new(role, &log, settings, memory, Ages::open(disk.clone(), position)?);
         let (head, reserve) = (
             Head::Member(MemberFiles { group, base: base.into(), anchor }.into()),
-            Reserve::of_member(disk, node, settings),
+            Reserve::of_member(disk, role, settings),
         );
         Ok((Store::new(log, head, Arc::new(extents.into()), reserve, chores), recovered, backfiller))
     }

@@ -3,11 +3,11 @@
 use std::io;
 use std::sync::Arc;
 
-use scree_base::NodeId;
 use scree_group::Label;
 use scree_log::{Disk, Slate};
 
 use super::anchor::of_anchor;
+use crate::Role;
 
 pub struct MemberAnchor {
     slate: Slate<Label>,
@@ -17,8 +17,8 @@ pub struct MemberAnchor {
 
 impl MemberAnchor {
     /// One that is damaged counts as new.
-    pub fn open(end: NodeId, disk: Arc<dyn Disk>) -> io::Result<MemberAnchor> {
-        let mut slate = Slate::new(disk, if end == NodeId::SENDER { "sent" } else { "received" }, of_anchor);
+    pub fn open(end: Role, disk: Arc<dyn Disk>) -> io::Result<MemberAnchor> {
+        let mut slate = Slate::new(disk, if end == Role::Sender { "sent" } else { "received" }, of_anchor);
         let last = match slate.read() {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => None,
             found => found.map_err(of_anchor)?,

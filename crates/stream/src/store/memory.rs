@@ -5,11 +5,11 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::NodeId;
 use scree_log::{Disk, Log, Span, Spans, is_full};
 
 use super::anchor::of_anchor;
 use super::kept::Kept;
+use crate::Role;
 use crate::StreamId;
 use crate::retention::{Refusals, Retention, Watermarks};
 
@@ -58,9 +58,9 @@ impl AnchoredRefusals {
 }
 
 impl Memory {
-    pub fn open(node: NodeId, disk: Arc<dyn Disk>, held: &Spans) -> io::Result<Memory> {
+    pub fn open(role: Role, disk: Arc<dyn Disk>, held: &Spans) -> io::Result<Memory> {
         let pruning = Kept::<Pruning>::open(disk.clone(), "retention")?;
-        let shared = pruning.get().filter(|_| node == NodeId::RECEIVER).map_or(0, |pruning| pruning.senders_watermark);
+        let shared = pruning.get().filter(|_| role == Role::Receiver).map_or(0, |pruning| pruning.senders_watermark);
         let first_watermark = super::legacy::registers::receivers_watermark(shared, held);
         let scan = Kept::open_or_discard(disk.clone(), "scan")?;
         let (receivers_watermark, alarms) = (Kept::open(disk.clone(), "floor")?, Kept::<Alarms>::open(disk, "alarms")?);

@@ -8,13 +8,12 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use scree_base::NodeId;
 use scree_log::{Disk, is_full};
 
 use super::anchor::is_of_anchor;
 use super::{OpenError, lock};
 use crate::limits::{BACKFILL_ROOM_BYTES_MAX, BACKFILL_ROOM_SEGMENTS, BATCH_ROOM_BYTES_MAX, RESERVE_BYTES_MAX};
-use crate::{Digest, Settings};
+use crate::{Digest, Role, Settings};
 
 const NAME: &str = "reserve";
 
@@ -31,12 +30,12 @@ pub struct Reserve {
 }
 
 impl Reserve {
-    pub fn open(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings) -> Reserve {
-        Reserve::with_batch_room(disk, node, settings, 0)
+    pub fn open(disk: Arc<dyn Disk>, role: Role, settings: &Settings) -> Reserve {
+        Reserve::with_batch_room(disk, role, settings, 0)
     }
 
-    pub fn of_member(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings) -> Reserve {
-        Reserve::with_batch_room(disk, node, settings, settings.segment_bytes.min(BATCH_ROOM_BYTES_MAX))
+    pub fn of_member(disk: Arc<dyn Disk>, role: Role, settings: &Settings) -> Reserve {
+        Reserve::with_batch_room(disk, role, settings, settings.segment_bytes.min(BATCH_ROOM_BYTES_MAX))
     }
 
     /// A start writes each register again, which takes room where no file is changed in place. If it finds the disk full,
@@ -98,8 +97,8 @@ impl Reserve {
         self.spend(|size| size.min(self.bytes), write)
     }
 
-    fn with_batch_room(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings, batch_bytes: u64) -> Reserve {
-        let waits = node == NodeId::RECEIVER && !settings.readers.is_empty() && !settings.drop_unconfirmed;
+    fn with_batch_room(disk: Arc<dyn Disk>, role: Role, settings: &Settings, batch_bytes: u64) -> Reserve {
+        let waits = role == Role::Receiver && !settings.readers.is_empty() && !settings.drop_unconfirmed;
         let room_bytes = settings.segment_bytes.saturating_mul(BACKFILL_ROOM_SEGMENTS).min(BACKFILL_ROOM_BYTES_MAX);
         let bytes = settings.segment_bytes.min(RESERVE_BYTES_MAX);
         // The manual asks for the window and four files beyond `keep_bytes`, and the log itself takes two of those.
@@ -182,7 +181,7 @@ mod tests {
     #[test]
     fn a_start_that_borrows_the_reserve_has_a_seed_of_its_own() {
         let (disk, mut seeds) = (SimDisk::default(), Vec::new());
-        Reserve::open(Arc::new(disk.clone()), NodeId::SENDER, &Settings::default());
+        Reserve::open(Arc::new(disk.clone()), Role::Sender, &Settings::default());
         disk.set_capacity(Some(disk.used_bytes()));
         let start = |seed: [u8; 32]| {
             seeds.push(seed);

@@ -95,7 +95,8 @@ fn open(end: NodeId, settings: &Settings, copy: &Path) -> Result<Backup> {
     if let Some(later) = names.iter().find(is_later) {
         bail!("the data folder has {later}, and this version reads only up to {FORMAT}");
     }
-    let opened = Backup::open(end, Arc::new(Overlay::new(copy, names)), settings).context("a start would refuse it")?;
+    let opened = Backup::open(settings.role_of(end), Arc::new(Overlay::new(copy, names)), settings)
+        .context("a start would refuse it")?;
     opened.context("the data folder has no stream yet")
 }
 

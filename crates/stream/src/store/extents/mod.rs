@@ -15,13 +15,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use bytes::Bytes;
-use scree_base::NodeId;
 use scree_log::{Cursor, Log, Origin, Sought, Span, Spans, Writer, is_full};
 
 use super::invalid;
 use super::legacy::untied::has_trust_failed;
 use super::stamps::{Released, Stamp, Stamps, Through};
 use crate::Mark;
+use crate::Role;
 use crate::batch::{Batch, whole_requests};
 use crate::checkpoint::Checkpoint;
 use crate::recovery::base::Base;
@@ -73,7 +73,7 @@ impl VerifiedExtents {
     /// Verifies what it can, and gives the batches that follow the checkpoint.
     /// At a receiver it also says how far that is known not to be from a sender's files.
     pub fn open(
-        node: NodeId,
+        role: Role,
         stamps: Stamps,
         log: &Log,
         start: Option<&Checkpoint>,
@@ -85,8 +85,7 @@ impl VerifiedExtents {
         let branches: Vec<_> =
             branches.into_iter().map(|(writer, it)| (writer, extents.without_torn_request(writer, it))).collect();
         extents.verify_the_rest(checkpoint)?;
-        let unknown =
-            if node == NodeId::RECEIVER { extents.hide_borrowed(position, &branches) } else { BTreeMap::new() };
+        let unknown = if role == Role::Receiver { extents.hide_borrowed(position, &branches) } else { BTreeMap::new() };
         let (tail, own_through) = extents.choose_tail(checkpoint, branches, &unknown);
         extents.keep_at_start()?;
         Ok((extents, tail.into_values().collect(), own_through))
