@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use scree_base::Instant;
-use scree_mesh::{Event, MeshEndpoint};
+use scree_carrier::{Input, Port};
+use scree_mesh::MeshEndpoint;
 use scree_net::{Clock, Handle};
 use scree_stream::{Endpoint, Job, Machine, MeshCall, Report, Settings, Store, Worker};
 use tokio::sync::oneshot;
@@ -71,8 +72,9 @@ pub struct Driver<R> {
     /// Each worker has at most one job out, which bounds these queues.
     workers: [(Worker, mpsc::Sender<Job>); 2],
     /// What the far end has under way bounds this queue. An empty list only has the timer set again.
-    news: mpsc::Sender<Vec<Event>>,
+    news: mpsc::Sender<Vec<Input>>,
     mesh_endpoint: Handle<MeshEndpoint>,
+    port: Port,
     packet_gap_us: AtomicU64,
     clock: Clock,
     /// When each of the clients' reads that are under way began, oldest first.
@@ -94,7 +96,7 @@ impl<R: Driven> Driver<R> {
     pub fn start(
         role: R,
         store: &Store,
-        mesh_endpoint: Handle<MeshEndpoint>,
+        (mesh_endpoint, port): (Handle<MeshEndpoint>, Port),
         clock: Clock,
     ) -> io::Result<Arc<Driver<R>>> {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
@@ -102,7 +104,7 @@ impl<R: Driven> Driver<R> {
         let workers = [(Worker::Commit, commit), (Worker::Background, background)];
         let state = Mutex::new(State { role, timer_due: None, jobs_since: [None; 2], echo: None });
         let (packet_gap_us, reads_since) = Default::default();
-        let driver = Arc::new(Driver { state, workers, news, mesh_endpoint, packet_gap_us, clock, reads_since });
+        let driver = Arc::new(Driver { state, workers, news, mesh_endpoint, port, packet_gap_us, clock, reads_since });
         for (index, (name, jobs)) in [("commit", commit_jobs), ("background", background_jobs)].into_iter().enumerate()
         {
             let (driver, store) = (driver.clone(), store.clone());
@@ -131,7 +133,7 @@ impl<R: Driven> Driver<R> {
     }
 
     /// Returns at once, so that the mesh thread neither waits for the lock nor checks receipts and digests.
-    pub fn handle_events(&self, events: Vec<Event>) {
+    pub fn handle_events(&self, events: Vec<Input>) {
         self.news.send(events).expect("the thread for news never ends");
     }
 
@@ -186,8 +188,8 @@ impl<R: Driven> Driver<R> {
     fn call_mesh(&self, machine: &mut impl Endpoint) {
         let calls: Vec<MeshCall> = std::iter::from_fn(|| machine.poll_mesh()).collect();
         if !calls.is_empty() {
-            self.mesh_endpoint
-                .call(|mesh_endpoint, now| calls.into_iter().for_each(|call| apply(call, mesh_endpoint, now)));
+            let port = self.port;
+            self.mesh_endpoint.call(move |it, now| calls.into_iter().for_each(|call| port.apply(call, it, now)));
         }
     }
 
@@ -200,13 +202,13 @@ impl<R: Driven> Driver<R> {
     }
 
     /// Feeds the machine the mesh endpoint's events and the passing of time. Events that wait together share a commit.
-    fn run_news(&self, arrivals: &mpsc::Receiver<Vec<Event>>) {
+    fn run_news(&self, arrivals: &mpsc::Receiver<Vec<Input>>) {
         let mut first = None;
         loop {
             let events: Vec<_> = first.into_iter().chain(arrivals.try_iter()).flatten().collect();
             self.drive(|role, now| {
                 role.set_packet_gap(Duration::from_micros(self.packet_gap_us.load(Ordering::Relaxed)));
-                events.into_iter().for_each(|event| feed(event, role.machine(), now));
+                events.into_iter().for_each(|event| event.feed(role.machine(), now));
                 if role.machine().poll_timeout().is_some_and(|deadline| deadline <= now) {
                     role.machine().handle_timeout(now);
                 }
@@ -227,27 +229,6 @@ impl<R: Driven> Driver<R> {
 
     fn lock(&self) -> MutexGuard<'_, State<R>> {
         self.state.lock().expect("a panic in the machine is not survived")
-    }
-}
-
-fn feed(event: Event, machine: &mut impl Endpoint, now: Instant) {
-    match event {
-        Event::Item(item) => machine.handle_item(now, item.join()),
-        Event::Status(status) => machine.handle_status(now, status),
-        Event::Convicted(_) => {}
-    }
-}
-
-fn apply(call: MeshCall, mesh_endpoint: &mut MeshEndpoint, now: Instant) {
-    match call {
-        MeshCall::Send { lane, item, payload_bytes } => mesh_endpoint.send_in(lane, item, payload_bytes),
-        MeshCall::SendIfIdle(lane, item) => mesh_endpoint.send_if_idle(lane, item),
-        MeshCall::Clear => mesh_endpoint.clear(),
-        MeshCall::ClearBulk => mesh_endpoint.clear_bulk(),
-        MeshCall::Join(session) => mesh_endpoint.join(session),
-        MeshCall::SetStatus(status) => mesh_endpoint.set_status(status),
-        MeshCall::Lead(term) => mesh_endpoint.lead(now, term),
-        MeshCall::Follow => mesh_endpoint.follow(now),
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use scree_base::Verified;
+use scree_carrier::Port;
 use scree_group::Roster;
 use scree_log::Disk;
 use scree_mesh::MeshEndpoint;
@@ -61,7 +62,7 @@ impl<R: Role> Stream<R> {
         site.papers.note_again();
         flush::start(endpoint.data.clone(), store.log().clone())?;
         let role = R::new(Leadership::new(config.node, seated, site.peers.clone()), &endpoint.stream);
-        let driver = Driver::start(role, &store, site.mesh_endpoint.clone(), site.clock)?;
+        let driver = Driver::start(role, &store, (site.mesh_endpoint.clone(), Port::MAIN), site.clock)?;
         if let Some((anchor, driver)) = upgraded_anchor.zip(Some(driver.clone())) {
             let epoch = move || driver.inspect(|role, _| role.leadership().seated.first_recovery_epoch());
             upgrade::note_groups_epoch(anchor, epoch)?;

@@ -4,16 +4,23 @@
 //! left keeps its place ahead of later live items. So bulk that was recalled starts slowly, and is never offered at more
 //! than twice what they have taken. That reads no clock, so a delay that varies does not pass for a narrow path.
 
-use std::collections::VecDeque;
-
-use scree_base::Rope;
+use scree_base::{Flow, Rope, Turns};
 
 use crate::limits::BULK_WINDOW_BYTES_MIN;
 
+/// An item that has no place in the outbox's run yet.
+#[derive(Debug)]
+pub struct Load {
+    pub flow: Flow,
+    pub bytes: Rope,
+    pub payload_bytes: u32,
+    /// Of these only a flow's newest matters. They are never held back.
+    pub is_status: bool,
+}
+
 #[derive(Debug, Default)]
 pub struct Bulk {
-    /// Each item with its payload's bytes.
-    held: VecDeque<(Rope, u32)>,
+    held: Turns<Load>,
     held_bytes: usize,
     /// In the outbox, and the part of that which has begun to leave.
     admitted_bytes: usize,
@@ -27,16 +34,21 @@ impl Bulk {
         Bulk { window_bytes: Some(BULK_WINDOW_BYTES_MIN), ..Bulk::default() }
     }
 
-    pub fn push(&mut self, item: Rope, payload_bytes: u32) {
-        self.held_bytes += item.len();
-        self.held.push_back((item, payload_bytes));
+    pub fn is_recalled(&self) -> bool {
+        self.window_bytes.is_some()
     }
 
-    pub fn poll_admitted(&mut self) -> Option<(Rope, u32)> {
+    pub fn push(&mut self, load: Load) {
+        let bytes = load.bytes.len();
+        self.held_bytes += bytes;
+        self.held.queue_mut(load.flow.number).push_back((load, bytes));
+    }
+
+    pub fn poll_admitted(&mut self) -> Option<Load> {
         let is_open = self.window_bytes.is_none_or(|window| self.admitted_bytes < window);
-        let (item, payload_bytes) = self.held.pop_front_if(|_| is_open)?;
-        (self.held_bytes, self.admitted_bytes) = (self.held_bytes - item.len(), self.admitted_bytes + item.len());
-        Some((item, payload_bytes))
+        let (load, bytes) = is_open.then(|| self.held.pop())??;
+        (self.held_bytes, self.admitted_bytes) = (self.held_bytes - bytes, self.admitted_bytes + bytes);
+        Some(load)
     }
 
     pub fn handle_placed(&mut self, bytes: usize) {
@@ -60,8 +72,12 @@ impl Bulk {
         self.held_bytes
     }
 
-    pub fn into_held(self) -> impl Iterator<Item = (Rope, u32)> {
-        self.held.into_iter()
+    pub fn holds(&self, flow: Flow) -> bool {
+        self.held.queue(flow.number).next().is_some_and(|(load, _)| load.flow == flow)
+    }
+
+    pub fn into_held(mut self) -> impl Iterator<Item = Load> {
+        std::iter::from_fn(move || Some(self.held.pop()?.0))
     }
 }
 
@@ -114,7 +130,7 @@ mod tests {
         push_bulk(&mut outbox);
         outbox.read(&(0..5000), &mut Vec::new());
         outbox.push(vec![2].into(), 0);
-        outbox.clear_bulk();
+        outbox.clear(&[Lane::Bulk.into()]);
         let mut rest = Vec::new();
         outbox.read(&(outbox.through()..outbox.end()), &mut rest);
         assert_eq!(rest, [1, 0, 0, 0, 1, 1, 0, 0, 0, 2]);

@@ -29,6 +29,9 @@ pub trait Ends {
 
     fn new(window: u64, seed: u64) -> Self;
 
+    /// Precedes all else.
+    fn found(&mut self, _root: &SecretKey) {}
+
     fn start(&mut self, boot: Boot, disk: Disk);
     fn kill(&mut self, node: NodeId, unsynced: Unsynced);
     fn snapshot(&mut self, node: NodeId);

@@ -40,5 +40,5 @@ pub use score::{Exclusion, Figures, Score, Second};
 pub use signatures::use_cheap_signatures;
 pub use simulation::{Options, Simulation};
 pub use stages::Stage;
-pub use streams::Streams;
+pub use streams::{Plan, Reversed, Streams, ThreeStreams};
 pub use traffic::Traffic;

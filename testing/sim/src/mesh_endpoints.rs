@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::{Instant, NodeId, decode, encode};
+use scree_base::{Instant, Lane, NodeId, decode, encode};
 use scree_faults::{Disk, Due, Unsynced};
 use scree_mesh::{Event, Machine, MeshEndpoint};
 use scree_stream::Settings;
@@ -231,7 +231,7 @@ impl MeshEndpoints {
         self.save(now, score);
         if progress.restarts > self.restarts_heard {
             self.restarts_heard = progress.restarts;
-            mesh_endpoint.clear();
+            mesh_endpoint.clear(&[Lane::Live.into()]);
             self.rewind();
         }
     }

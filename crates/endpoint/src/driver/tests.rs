@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 #[test]
 fn news_does_not_wait_for_the_lock_and_what_piled_up_behind_it_keeps_its_order() {
     let (driver, fed) = start();
-    driver.inspect(|_, _| (0..100).for_each(|number| driver.handle_events(vec![Event::Status(vec![number].into())])));
+    driver.inspect(|_, _| (0..100).for_each(|number| driver.handle_events(vec![Input::Status(vec![number].into())])));
     (0..100).for_each(|number| assert_eq!(fed.recv_timeout(PATIENCE), Ok(Fed::Status(number))));
 }
 
@@ -56,7 +56,7 @@ fn start() -> (Arc<Driver<Probe>>, mpsc::Receiver<Fed>) {
     let identity = Identity { charter, key, addresses: Default::default() };
     let tcp = Tcp::new(TcpListener::bind("127.0.0.1:0").unwrap(), &identity).unwrap();
     let (mesh, (tell, fed)) = (EventLoop::new(mesh_endpoint, tcp, identity), mpsc::channel());
-    (Driver::start(Probe { tell, deadline: None }, &store, mesh.handle(), mesh.clock()).unwrap(), fed)
+    (Driver::start(Probe { tell, deadline: None }, &store, (mesh.handle(), Port::MAIN), mesh.clock()).unwrap(), fed)
 }
 
 struct Probe {

@@ -1,12 +1,11 @@
-//! Carries the notes of a [`CaseMirror`] between the ends, on a thread of its own. They go as items of the bulk lane,
-//! and only while that is idle.
+//! Carries the notes of a [`CaseMirror`] between the ends, on a thread of its own. The carrier takes one at a time.
 
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use bytes::Bytes;
-use scree_base::{Charter, Instant, Lane, NodeId, Rope, Verified, decode, encode};
+use scree_base::{Charter, Instant, NodeId, Rope, Verified, decode, encode};
+use scree_carrier::{may_send_note, send_note};
 use scree_mesh::MeshEndpoint;
 use scree_net::{Clock, Handle};
 
@@ -14,8 +13,6 @@ use super::case_mirror::CaseMirror;
 use super::casebook::Index;
 use super::exclusions::Exclusions;
 
-/// A stream's item begins with its session, which is as many random bytes.
-const MAGIC: &[u8; 16] = b"\0scree cases 1\0\0";
 const LOOK_GAP: Duration = Duration::from_millis(250);
 /// Further notes are dropped. An honest end sends one at each look.
 const NOTES_QUEUED_MAX: usize = 8;
@@ -46,10 +43,6 @@ impl CasePost {
         Ok(CasePost(post))
     }
 
-    pub fn is_note(item: &Rope) -> bool {
-        item.strands().flatten().take(MAGIC.len()).eq(MAGIC)
-    }
-
     /// Does not block.
     pub fn deliver(&self, note: Rope) {
         self.0.try_send(note).ok();
@@ -68,7 +61,7 @@ impl Worker {
                 last_session = session;
             }
             // One at a time, so that the mirror hears what has been stored before it takes many more.
-            if let Some(note) = notes.try_recv().ok().and_then(|note| decode(&note.join()[MAGIC.len()..]).ok()) {
+            if let Some(note) = notes.try_recv().ok().and_then(|note| decode(&note.join()).ok()) {
                 self.mirror.handle_note(note).into_iter().for_each(|case| self.exclusions.take_over(case));
             }
             if last_session.is_some()
@@ -76,8 +69,8 @@ impl Worker {
                 && self.is_lane_idle()
                 && let Some(note) = self.mirror.poll_note(now)
             {
-                let item = Rope::from_iter([Bytes::from_static(MAGIC), encode(&note).into()]);
-                self.mesh_endpoint.call(|mesh_endpoint, _| mesh_endpoint.send_if_idle(Lane::Bulk, item));
+                let note = encode(&note).into();
+                self.mesh_endpoint.call(|mesh_endpoint, _| send_note(mesh_endpoint, note));
             }
         }
     }
@@ -98,7 +91,7 @@ impl Worker {
 
     fn is_lane_idle(&self) -> bool {
         let (reply, answer) = mpsc::channel();
-        self.mesh_endpoint.call(move |it, _| _ = reply.send(it.is_leading() && it.is_idle(Lane::Bulk)));
+        self.mesh_endpoint.call(move |it, _| _ = reply.send(may_send_note(it)));
         answer.recv().unwrap_or(false)
     }
 }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use scree_carrier::{Carrier, Delivery, Input};
+use scree_mesh::MeshEndpoint;
 use scree_mesh::endpoint::Sealing;
-use scree_mesh::{Event, MeshEndpoint};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
 use scree_node::{Config, reload};
 
@@ -50,16 +51,17 @@ pub fn run(
     mut mesh: EventLoop<MeshEndpoint, impl Network>,
     exclusions: &Exclusions,
     case_post: &CasePost,
-    mut deliver: impl FnMut(Vec<Event>, Duration),
+    mut deliver: impl FnMut(Vec<Input>, Duration),
 ) -> Result<()> {
-    let mut events = Vec::new();
+    let (mut carrier, mut events) = (Carrier::default(), Vec::new());
     mesh.hold().context("the mesh loop failed")?;
     mesh.run(|mesh_endpoint, _| {
         while let Some(event) = mesh_endpoint.poll_event() {
-            match event {
-                Event::Convicted(conviction) => exclusions.record(conviction),
-                Event::Item(item) if CasePost::is_note(&item) => case_post.deliver(item),
-                event => events.push(event),
+            match carrier.sort(event) {
+                Some(Delivery::Stream(_, input)) => events.push(input),
+                Some(Delivery::Note(note)) => case_post.deliver(note),
+                Some(Delivery::Convicted(conviction)) => exclusions.record(conviction),
+                None => {}
             }
         }
         if !events.is_empty() {

@@ -5,6 +5,7 @@ mod arrivals;
 mod auditor;
 mod fallback;
 mod flooding;
+mod flow_statuses;
 mod inbox;
 mod incarnations;
 mod launch;
@@ -30,6 +31,7 @@ use auditor::Auditor;
 use bytes::Bytes;
 use fallback::Fallback;
 use flooding::Flooding;
+use flow_statuses::FlowStatuses;
 use inbox::Inbox;
 use incarnations::Incarnations;
 use narrowing::Narrowing;
@@ -38,7 +40,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use reminders::Reminders;
 pub use role::{Line, Routes};
-use scree_base::{Charter, Incarnation, Instant, Lane, NodeId, PublicKeys, Rope, SecretKey, Verified};
+use scree_base::{Charter, Flow, Incarnation, Instant, NodeId, PublicKeys, Rope, SecretKey, Verified};
 use seal::{Seal, Status, Ticket};
 pub use sealing::{Sealed, Sealing};
 use serde::{Deserialize, Serialize};
@@ -56,7 +58,7 @@ const TICK: Duration = Duration::from_millis(40);
 /// Exclusions that another endpoint tells of are repeated, so one that has ended early soon ends here too.
 const TOLD_TERM_MAX: Duration = Duration::from_secs(60);
 
-/// Carries items to the far end, once and in the order of each [`Lane`], for as long as both live.
+/// Carries items to the far end, once and in the order of each [`Flow`], for as long as both live.
 ///
 /// Around a restart of either end, a change of leader or a [`MeshEndpoint::clear`], items can be lost or repeated, and
 /// beside bulk they can be repeated. What arrives was written by a holder of the far end's key, but may come from an
@@ -89,6 +91,7 @@ pub struct MeshEndpoint {
     narrowing: Narrowing,
     session: u16,
     status: Status,
+    flow_statuses: FlowStatuses,
     reminders: Reminders,
     ticket: Option<Ticket>,
     /// For this member's successor. It follows one that was used up, so it is never ahead of the far end's. One that came
@@ -176,6 +179,7 @@ impl MeshEndpoint {
             narrowing: Narrowing::default(),
             session: 0,
             status: Status::default(),
+            flow_statuses: FlowStatuses::default(),
             reminders: Reminders::default(),
             ticket: None,
             next_ticket: None,
@@ -201,28 +205,29 @@ impl MeshEndpoint {
         self.outbox.push(item, payload_bytes);
     }
 
-    pub fn send_in(&mut self, lane: Lane, item: Rope, payload_bytes: u32) {
-        self.outbox.push_in(lane, item, payload_bytes);
+    pub fn send_in(&mut self, flow: Flow, item: Rope, payload_bytes: u32) {
+        self.outbox.push_in(flow, item, payload_bytes);
     }
 
-    /// Drops the item unless all others of its lane have arrived. No bulk is recalled for its sake.
-    pub fn send_if_idle(&mut self, lane: Lane, item: Rope) {
-        self.outbox.push_if_idle(lane, item);
+    /// Drops the item unless all others of its flow have arrived. No bulk is recalled for its sake.
+    pub fn send_if_idle(&mut self, flow: Flow, item: Rope) {
+        self.outbox.push_if_idle(flow, item);
     }
 
-    /// Whether all items of that lane have arrived.
-    pub fn is_idle(&self, lane: Lane) -> bool {
-        !self.outbox.has(lane)
+    /// Whether all items of that flow have arrived, apart from its status.
+    pub fn is_idle(&self, flow: Flow) -> bool {
+        !self.outbox.has(flow)
     }
 
-    /// Gives up the items that have not arrived yet.
-    pub fn clear(&mut self) {
-        self.outbox.clear();
+    /// Gives up the items of these flows that have not arrived yet. Those of the others may then come twice.
+    pub fn clear(&mut self, flows: &[Flow]) {
+        self.outbox.clear(flows);
     }
 
-    /// Gives up those of the bulk lane.
-    pub fn clear_bulk(&mut self) {
-        self.outbox.clear_bulk();
+    /// An item of which only the newest matters. It goes ahead of those of its flow that have not left, and is repeated
+    /// until it is replaced or `None` ends that. It may arrive with zeros appended.
+    pub fn set_flow_status(&mut self, flow: Flow, item: Option<Rope>) {
+        self.flow_statuses.set(flow, item, &mut self.outbox);
     }
 
     /// Should several machines answer for the far end, items go to the one that has joined this session too. 0 is none.
@@ -254,9 +259,9 @@ impl MeshEndpoint {
         }
     }
 
-    /// The sender always keeps routes ready. The receiver only answers, unless it has items of its own.
+    /// The sender always keeps routes ready. The receiver only answers, unless it has items or flows' statuses of its own.
     fn is_active(&self) -> bool {
-        self.far_end == NodeId::RECEIVER || !self.outbox.is_empty()
+        self.far_end == NodeId::RECEIVER || !self.outbox.is_empty() || !self.flow_statuses.is_empty()
     }
 
     fn is_routing(&self) -> bool {
@@ -300,6 +305,7 @@ impl Machine for MeshEndpoint {
             self.router.handle_wake(now, late);
             self.fallback.absence.handle_wake(now, late);
             self.take_turns(now);
+            self.flow_statuses.repeat_if_due(now, &mut self.outbox);
         }
     }
 

@@ -172,6 +172,7 @@ impl<E: Ends> Simulation<E> {
             rng,
             options,
         };
+        simulation.ends.found(&simulation.papers.secret);
         simulation.begin(faults);
         simulation
     }

@@ -13,6 +13,7 @@ const JUST_SIGNED: &str = "the root has just signed it";
 
 pub struct Papers {
     pub root: PublicKey,
+    pub secret: SecretKey,
     pub keys: ByNode<SecretKey>,
     authority: Authority,
     /// Of the ends that are groups.
@@ -36,7 +37,7 @@ impl Papers {
             let seats = members.of(end).map(|it| Holder { key: public(it).signing, address: address(it) }).collect();
             rosters.insert(end, secret.sign(Roster { end, serial: 1, seats }).verify(&root).expect(JUST_SIGNED));
         }
-        Papers { root, keys, authority, rosters }
+        Papers { root, secret, keys, authority, rosters }
     }
 
     pub fn charter(&self, node: NodeId) -> Verified<Charter> {

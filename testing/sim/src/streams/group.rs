@@ -1,15 +1,16 @@
-//! One end: its members' machines, the network between them, and which of them the clients call.
+//! One end of one stream: its members' machines, the network between them, and which of them the clients call.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
-use scree_base::{Instant, NodeId};
+use scree_base::NodeId;
+use scree_carrier::{Input, Port};
 use scree_faults::Unsynced;
 use scree_log::SimDisk;
-use scree_stream::{Machine, ReadIndex, Store};
+use scree_stream::{Endpoint, Machine, ReadIndex, Report, Store};
 
-use super::site::{Letter, Running, Site};
+use super::site::{Letter, Running, Site, Turn};
 use crate::Score;
 use crate::ends::EXCLUSION_TERM;
 
@@ -69,6 +70,11 @@ impl<E: Machine> Group<E> {
         self.sites[usize::from(member.seat())].running.as_ref()
     }
 
+    /// The leader's.
+    pub fn report(&self) -> Option<Report> {
+        self.running(self.leader).map(|leader| leader.endpoint.report())
+    }
+
     pub fn site(&mut self, member: NodeId) -> &mut Site<E> {
         &mut self.sites[usize::from(member.seat())]
     }
@@ -76,16 +82,20 @@ impl<E: Machine> Group<E> {
     /// Its peers see its connections close, unless it has lost power.
     pub fn kill(&mut self, member: NodeId, unsynced: Unsynced, rng: &mut impl Rng) {
         if unsynced == Unsynced::Kept {
-            self.post(member, Duration::ZERO, |_, _| Some(Letter::Hangup));
+            self.post(member, Duration::ZERO, |_| Some(Letter::Hangup));
         }
         self.calls.take_if(|_| member == self.leader);
         self.site(member).kill(unsynced, rng);
     }
 
-    pub fn take_inputs(&mut self, member: NodeId, now: Duration, clock: Instant, score: &mut Score) {
-        let Some(running) = &mut self.site(member).running else { return };
-        let convicts = running.take_inputs(now, clock, score);
-        self.exclusions.extend(convicts.into_iter().map(|relay| (relay, now + EXCLUSION_TERM)));
+    pub fn take_inputs(&mut self, turn: &mut Turn, inputs: Vec<Input>, score: &mut Score) {
+        if let Some(running) = &mut self.site(turn.member).running {
+            running.take_inputs(turn, inputs, score);
+        }
+    }
+
+    pub fn note_exclusion(&mut self, relay: NodeId, now: Duration) {
+        self.exclusions.push((relay, now + EXCLUSION_TERM));
     }
 
     /// Clients turn to the newest leader at once, as if they were told.
@@ -101,36 +111,35 @@ impl<E: Machine> Group<E> {
         Some(Service { machine: endpoint.leader_mut()?, store, is_new: std::mem::take(&mut calls.are_new) })
     }
 
-    pub fn give_outputs(&mut self, member: NodeId, now: Duration, clock: Instant, rng: &mut impl Rng) {
+    pub fn give_outputs(&mut self, turn: &mut Turn, port: Port, rng: &mut impl Rng) {
+        let Turn { member, now, clock, .. } = *turn;
         let Site { running: Some(running), sync_time, .. } = &mut self.sites[usize::from(member.seat())] else {
             return;
         };
-        if running.give_outputs(now, clock, *sync_time, rng) {
+        if running.give_outputs(turn, port, *sync_time, rng) {
             self.exclusions.retain(|&(_, until)| now < until);
-            self.exclusions
-                .iter()
-                .for_each(|&(relay, until)| running.mesh_endpoint.exclude(relay, clock + (until - now)));
+            self.exclusions.iter().for_each(|&(relay, until)| turn.mesh_endpoint.exclude(relay, clock + (until - now)));
         }
         let has_followers = running.endpoint.term().is_some() && running.endpoint.member().is_some();
         for transmit in Vec::from_iter(std::iter::from_fn(|| running.endpoint.poll_transmit())) {
             let frame = transmit.frame.join();
-            self.post(member, now + PEER_DELAY, |_, to| (to.key == transmit.to).then(|| Letter::Frame(frame.clone())));
+            self.post(member, now + PEER_DELAY, |to| (to.key == transmit.to).then(|| Letter::Frame(frame.clone())));
         }
         if has_followers && self.routes_due_at <= now {
             self.routes_due_at = now + ROUTES_GAP;
-            self.post(member, now + PEER_DELAY, |from, _| {
-                Some(Letter::Routes(from.mesh_endpoint.export_routes(clock).into()))
+            self.post(member, now + PEER_DELAY, |_| {
+                Some(Letter::Routes(turn.mesh_endpoint.export_routes(clock).into()))
             });
         }
     }
 
-    /// `write` is given the writer, and each peer that it can reach.
-    fn post(&mut self, from: NodeId, due: Duration, write: impl Fn(&Running<E>, &Running<E>) -> Option<Letter>) {
+    /// `write` is given each peer that can be reached.
+    fn post(&mut self, from: NodeId, due: Duration, write: impl Fn(&Running<E>) -> Option<Letter>) {
         for to in from.seats() {
             if let Ok([writer, reader]) = self.sites.get_disjoint_mut([from, to].map(|it| usize::from(it.seat())))
                 && !(writer.is_isolated || reader.is_isolated)
                 && let (Some(writer), Some(reader)) = (&writer.running, &mut reader.running)
-                && let Some(letter) = write(writer, reader)
+                && let Some(letter) = write(reader)
             {
                 reader.mailbox.push_back((due, writer.key, letter));
                 self.wakes.push_back((to, due));

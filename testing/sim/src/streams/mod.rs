@@ -1,158 +1,173 @@
-//! The whole system: the product's sender and receiver on simulated disks, with the mesh and their clients.
+//! The whole system: the product's senders and receivers on simulated disks, with the mesh and their clients.
 
 mod group;
+mod plan;
 mod producers;
 mod readers;
 mod site;
+mod stream;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_base::{Instant, NodeId};
-use scree_faults::{Disk, Due, Fault, Unsynced};
-use scree_log::SimDisk;
+use scree_base::{Instant, NodeId, SecretKey};
+use scree_carrier::{Carrier, Delivery, Port};
+use scree_faults::{Disk, Due, Fault, Unsynced, WaitFigures};
 use scree_mesh::{Machine, MeshEndpoint};
-use scree_stream::{Endpoint, Receiver, Report, Sender, Settings, found};
+use scree_stream::{Declaration, MAIN, Report, Settings};
 
+use crate::ends::exclude;
 use crate::{Boot, Ends, Score};
-use group::Group;
-use producers::Producers;
-use readers::Readers;
+pub use plan::{MainAlone, Plan, Reversed, ThreeStreams};
+use site::Turn;
+use stream::{Stream, at_end};
 
 /// Small, so that short runs cross the ends of segments too.
 const SEGMENT_BYTES: u64 = 256 << 10;
 
-/// The same code for either end, whose groups differ in type.
-macro_rules! at_end {
-    ($node:expr, $streams:ident, $($binding:ident)+ => $code:expr) => {
-        if $node.end() == NodeId::SENDER {
-            let Streams { sender: ref $($binding)+, .. } = *$streams;
-            $code
-        } else {
-            let Streams { receiver: ref $($binding)+, .. } = *$streams;
-            $code
-        }
-    };
-}
-
-pub struct Streams {
-    settings: Settings,
+/// A fault at an endpoint hits all of its streams.
+pub struct Streams<P = MainAlone> {
+    window: u64,
     rng: ChaCha8Rng,
-    sender: Group<Sender>,
-    receiver: Group<Receiver>,
-    producers: Producers,
-    readers: Readers,
+    /// In the order of the plan.
+    streams: Vec<Stream>,
+    /// The same for both sites.
+    carrier: Carrier,
+    /// Of the members that run.
+    mesh_endpoints: BTreeMap<NodeId, MeshEndpoint>,
+    plan: PhantomData<P>,
 }
 
-impl Streams {
-    /// What the sender has given the mesh in this incarnation.
+impl<P> Streams<P> {
+    /// What the first stream's sender has given the mesh in this incarnation.
     pub fn sent_bytes(&self) -> usize {
-        self.sender.running(self.sender.leader()).map_or(0, |sender| sender.item_bytes)
+        let sender = &self.streams[0].sender;
+        sender.running(sender.leader()).map_or(0, |sender| sender.item_bytes)
     }
 
+    /// Of the first stream.
     pub fn sender_report(&self) -> Option<Report> {
-        self.sender.running(self.sender.leader()).map(|sender| sender.endpoint.report())
+        self.streams[0].sender.report()
     }
 
+    /// Of the first stream.
     pub fn receiver_report(&self) -> Option<Report> {
-        self.receiver.running(self.receiver.leader()).map(|receiver| receiver.endpoint.report())
+        self.streams[0].receiver.report()
     }
 
-    fn produce(&mut self, member: NodeId, now: Duration, score: &mut Score) -> Result<(), String> {
-        self.producers.retry_at.take_if(|at| *at <= now && member == self.sender.leader());
-        let Some(service) = self.sender.serve(member) else { return Ok(()) };
-        if service.is_new {
-            self.producers.reconnect();
-        }
-        self.producers.call(now, service.machine, score)
+    /// Of that stream's sender.
+    pub fn report_of(&self, name: &str) -> Option<Report> {
+        self.named(name).sender.report()
     }
 
-    fn read(&mut self, member: NodeId, now: Duration, score: &mut Score) -> Result<(), String> {
-        let Some(service) = self.receiver.serve(member) else { return Ok(()) };
-        if service.is_new {
-            self.readers.reconnect(service.store);
-        }
-        self.readers.read(now, &service.machine.horizon(), &self.producers, score)
+    /// The bytes of all messages that this stream has saved, and how long they waited.
+    pub fn saved(&self, name: &str) -> (u64, WaitFigures) {
+        let tally = &self.named(name).producers.tally;
+        (tally.bytes, tally.waits.figures())
+    }
+
+    fn named(&self, name: &str) -> &Stream {
+        self.streams.iter().find(|stream| stream.name() == name).expect("the plan has it")
     }
 }
 
-impl Ends for Streams {
-    const PLAYS_GROUPS: bool = true;
+impl<P: Plan> Ends for Streams<P> {
+    const PLAYS_GROUPS: bool = P::STREAMS.len() == 1;
 
-    fn new(window: u64, seed: u64) -> Streams {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let [sender, receiver] = [SimDisk::default(), SimDisk::default()];
-        found([Arc::new(sender.clone()), Arc::new(receiver.clone())], rng.random()).expect("the disks are new");
-        Streams {
-            settings: Settings { window_messages: window, segment_bytes: SEGMENT_BYTES, ..Settings::default() },
-            rng,
-            sender: Group::new(NodeId::SENDER, sender),
-            receiver: Group::new(NodeId::RECEIVER, receiver),
-            producers: Producers::new(window),
-            readers: Readers::default(),
+    fn new(window: u64, seed: u64) -> Streams<P> {
+        let (streams, carrier, mesh_endpoints, plan) = Default::default();
+        Streams { window, rng: ChaCha8Rng::seed_from_u64(seed), streams, carrier, mesh_endpoints, plan }
+    }
+
+    fn found(&mut self, root: &SecretKey) {
+        for &(name, from, class) in P::STREAMS {
+            let declaration = (name != MAIN).then(|| {
+                let declaration = Declaration::draw(name, from, &mut self.rng).expect("the plan is sound");
+                root.sign(declaration).verify(&root.public().signing).expect("the root has just signed it")
+            });
+            let port = match declaration.as_ref().filter(|_| !self.streams.is_empty()) {
+                Some(declaration) => self.carrier.add(declaration.id, class).expect("the plan is sound"),
+                None => Port::MAIN,
+            };
+            let (window_messages, segment_bytes) = (self.window, SEGMENT_BYTES);
+            let settings = Settings { window_messages, segment_bytes, declaration, ..Settings::default() };
+            self.streams.push(Stream::new(settings, port, !P::UNFOUNDED.contains(&name), &mut self.rng));
         }
     }
 
     fn start(&mut self, boot: Boot, disk: Disk) {
-        let (node, settings, seed) = (boot.charter.node, self.settings.clone(), self.rng.random());
-        match node.end() {
-            NodeId::SENDER => self.sender.site(node).start(boot, disk, settings, seed, Sender::open),
-            _ => self.receiver.site(node).start(boot, disk, settings, seed, Receiver::open),
-        }
+        self.streams.iter_mut().for_each(|stream| stream.start(&boot, disk, self.rng.random()));
+        let node = boot.charter.node;
+        self.mesh_endpoints.insert(node, MeshEndpoint::new(boot.charter, boot.key, boot.settings, boot.seed));
     }
 
     fn kill(&mut self, node: NodeId, unsynced: Unsynced) {
-        at_end!(node, self, mut group => group.kill(node, unsynced, &mut self.rng));
+        self.mesh_endpoints.remove(&node);
+        for stream in &mut self.streams {
+            at_end!(node, stream, mut group => group.kill(node, unsynced, &mut self.rng));
+        }
     }
 
     fn snapshot(&mut self, node: NodeId) {
-        at_end!(node, self, mut group => group.site(node).snapshot());
+        self.streams.iter_mut().for_each(|stream| at_end!(node, stream, mut group => group.site(node).snapshot()));
     }
 
     fn offer(&mut self, due: Due) {
-        self.producers.offer(due);
+        let Stream { producers, sender, .. } = &mut self.streams[P::stream_of(due)];
+        producers.offer(due);
+        // The load itself wakes only the site `sender`.
+        let leader = sender.leader();
+        sender.wakes.extend((leader.end() != NodeId::SENDER).then_some((leader, Duration::ZERO)));
     }
 
-    fn tend(&mut self, node: NodeId, now: Duration, clock: Instant, score: &mut Score) {
-        at_end!(node, self, mut group => group.take_inputs(node, now, clock, score));
-        let outcome = match node.end() {
-            NodeId::SENDER => self.produce(node, now, score),
-            _ => self.read(node, now, score),
-        };
-        if let Err(violation) = outcome {
-            score.note_violation(now, violation);
+    fn tend(&mut self, member: NodeId, now: Duration, clock: Instant, score: &mut Score) {
+        let Some(mesh_endpoint) = self.mesh_endpoints.get_mut(&member) else { return };
+        while let Some(event) = mesh_endpoint.poll_event() {
+            match self.carrier.sort(event) {
+                Some(Delivery::Stream(number, input)) => self.streams[number].inputs.push(input),
+                Some(Delivery::Convicted(conviction)) => {
+                    exclude(mesh_endpoint, &conviction, now, clock, score);
+                    let first = &mut self.streams[0];
+                    at_end!(member, first, mut group => group.note_exclusion(conviction.verdict.relay, now));
+                }
+                Some(Delivery::Note(_)) | None => score.note_violation(now, "a frame is of no stream".to_owned()),
+            }
         }
-        at_end!(node, self, mut group => group.give_outputs(node, now, clock, &mut self.rng));
+        let mut turn = Turn { member, now, clock, mesh_endpoint };
+        self.streams.iter_mut().for_each(|stream| stream.tend(&mut turn, score, &mut self.rng));
     }
 
     fn wake_at(&self, node: NodeId) -> Option<Duration> {
-        let retry_at = self.producers.retry_at.filter(|_| node == self.sender.leader());
-        at_end!(node, self, group => group.running(node)?.wake_at).into_iter().chain(retry_at).min()
+        self.streams.iter().filter_map(|stream| stream.wake_at(node)).min()
     }
 
     fn is_settled(&self) -> bool {
-        self.readers.have_read_all_twice()
+        self.streams.iter().all(|stream| stream.readers.have_read_all_twice())
     }
 
     fn leader(&self, end: NodeId) -> NodeId {
-        at_end!(end, self, group => group.leader())
+        let first = &self.streams[0];
+        at_end!(end, first, group => group.leader())
     }
 
     fn handle_fault(&mut self, fault: &Fault, node: NodeId, clock: Instant) {
-        at_end!(node, self, mut group => group.site(node).handle_fault(fault, clock));
+        for stream in &mut self.streams {
+            at_end!(node, stream, mut group => group.site(node).handle_fault(fault, clock));
+        }
     }
 
     fn poll_wake(&mut self) -> Option<(NodeId, Duration)> {
-        self.sender.wakes.pop_front().or_else(|| self.receiver.wakes.pop_front())
+        self.streams.iter_mut().find_map(|it| it.sender.wakes.pop_front().or_else(|| it.receiver.wakes.pop_front()))
     }
 
     fn machine(&mut self, node: NodeId) -> Option<&mut dyn Machine> {
-        Some(at_end!(node, self, mut group => &mut group.site(node).running.as_mut()?.mesh_endpoint))
+        Some(self.mesh_endpoints.get_mut(&node)?)
     }
 
     fn mesh_endpoint(&self, node: NodeId) -> Option<&MeshEndpoint> {
-        Some(at_end!(node, self, group => &group.running(node)?.mesh_endpoint))
+        self.mesh_endpoints.get(&node)
     }
 }

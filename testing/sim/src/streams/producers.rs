@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use scree_faults::Due;
+use bytes::Bytes;
+use scree_faults::{Due, Waits};
 use scree_stream::{Answer, ProducerId, Reason, Sender};
 
 use crate::Score;
+use crate::clock::LEAD_IN;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 /// Of the largest payloads, this many still fit in one request.
@@ -19,6 +21,15 @@ pub struct Producers {
     request_messages_max: u64,
     /// After a refusal all hold back until then.
     pub retry_at: Option<Duration>,
+    pub tally: Tally,
+}
+
+/// Of what has been saved.
+pub struct Tally {
+    pub waits: Waits,
+    pub bytes: u64,
+    /// The latest, until somebody has checked it.
+    pub receipt: Option<Bytes>,
 }
 
 struct Producer {
@@ -34,7 +45,8 @@ struct Producer {
 impl Producers {
     pub fn new(window: u64) -> Producers {
         let request_messages_max = REQUEST_MESSAGES_MAX.min(window);
-        Producers { by_id: BTreeMap::new(), busy: BTreeSet::new(), request_messages_max, retry_at: None }
+        let tally = Tally { waits: Waits::coarse(), bytes: 0, receipt: None };
+        Producers { by_id: BTreeMap::new(), busy: BTreeSet::new(), request_messages_max, retry_at: None, tally }
     }
 
     pub fn offer(&mut self, due: Due) {
@@ -55,7 +67,8 @@ impl Producers {
     /// Takes the sender's answers, and submits what it has yet to accept.
     pub fn call(&mut self, now: Duration, sender: &mut Sender, score: &mut Score) -> Result<(), String> {
         while let Some((id, answer)) = sender.poll_answer() {
-            self.by_id.get_mut(&id).ok_or("an answer came for a stranger")?.handle_answer(now, &answer, score)?;
+            let producer = self.by_id.get_mut(&id).ok_or("an answer came for a stranger")?;
+            producer.handle_answer(now, &answer, &mut self.tally, score)?;
             self.busy.insert(id);
         }
         if self.retry_at.is_some() {
@@ -68,7 +81,7 @@ impl Producers {
             let producer = self.by_id.get_mut(&id).expect("it has been offered a message");
             while let Some((first_seq, payloads)) = producer.next_request(self.request_messages_max) {
                 let Some(answer) = sender.handle_submit(&producer.name, first_seq, &payloads) else { continue };
-                producer.handle_answer(now, &answer, score)?;
+                producer.handle_answer(now, &answer, &mut self.tally, score)?;
                 if let Some(refusal) = answer.refusal {
                     self.retry_at = Some(now + RETRY_INTERVAL);
                     self.busy.insert(id);
@@ -95,7 +108,13 @@ impl Producer {
         (!payloads.is_empty()).then_some((first_seq, payloads))
     }
 
-    fn handle_answer(&mut self, now: Duration, answer: &Answer, score: &mut Score) -> Result<(), String> {
+    fn handle_answer(
+        &mut self,
+        now: Duration,
+        answer: &Answer,
+        tally: &mut Tally,
+        score: &mut Score,
+    ) -> Result<(), String> {
         let (name, saved) = (&self.name, self.saved);
         match answer.refusal.as_ref().map(|refusal| (refusal.reason, refusal.next_seq)) {
             None => self.next_seq = self.next_seq.or(Some(answer.accepted_through + 1)),
@@ -113,7 +132,11 @@ impl Producer {
             return Err(format!("{name} had {} accepted, and got {answer:?}", self.accepted));
         }
         (self.accepted, self.saved) = (answer.accepted_through, answer.saved.seq);
-        self.messages[saved as usize..self.saved as usize].iter().for_each(|&due| score.note_saved(now, due));
+        for &due in &self.messages[saved as usize..self.saved as usize] {
+            score.note_saved(now, due);
+            tally.waits.record(now - LEAD_IN - due.at);
+            (tally.bytes, tally.receipt) = (tally.bytes + u64::from(due.bytes), Some(answer.receipt.clone()));
+        }
         Ok(())
     }
 

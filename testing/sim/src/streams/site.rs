@@ -1,4 +1,4 @@
-//! One endpoint's machine: its disk, and the process that joins the stream to the mesh.
+//! One stream on one endpoint's machine: its disks, and its part of the process.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,12 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use scree_base::{Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
+use scree_carrier::{Input, Port};
 use scree_faults::{Disk, Fault, Unsynced};
 use scree_log::SimDisk;
-use scree_mesh::{Event, MeshEndpoint, Routes};
+use scree_mesh::{MeshEndpoint, Routes};
 use scree_stream::{Endpoint, Job, Machine, MeshCall, OpenError, Seated, Settings, Store, Worker};
 
-use crate::ends::exclude;
 use crate::{Boot, Score};
 
 const WORKERS: [Worker; 2] = [Worker::Commit, Worker::Background];
@@ -39,7 +39,6 @@ pub struct Site<E> {
 }
 
 pub struct Running<E> {
-    pub mesh_endpoint: MeshEndpoint,
     pub endpoint: Seated<E>,
     pub key: PublicKey,
     /// From its peers, each with its time of arrival and its writer.
@@ -54,6 +53,14 @@ pub struct Running<E> {
     jobs: [Option<(Duration, Job)>; 2],
 }
 
+/// One turn of a member's process.
+pub struct Turn<'a> {
+    pub member: NodeId,
+    pub now: Duration,
+    pub clock: Instant,
+    pub mesh_endpoint: &'a mut MeshEndpoint,
+}
+
 pub enum Letter {
     Frame(Bytes),
     Routes(Box<Routes>),
@@ -66,24 +73,22 @@ impl<E: Machine> Site<E> {
         Site { backup: disk.snapshot(), disk, anchor, is_isolated, sync_time, running }
     }
 
-    pub fn start(&mut self, boot: Boot, disk: Disk, settings: Settings, seed: [u8; 32], open_lone: OpenLone<E>) {
+    pub fn start(&mut self, boot: &Boot, disk: Disk, settings: Settings, seed: [u8; 32], open_lone: OpenLone<E>) {
         match disk {
             Disk::Kept => {}
             Disk::Empty => self.disk = SimDisk::default(),
             Disk::Snapshot => self.disk = self.backup.snapshot(),
         }
         let (disk, key) = (Arc::new(self.disk.clone()), boot.key.clone());
-        let opened = match boot.roster {
+        let opened = match boot.roster.clone() {
             Some(roster) => Seated::open(boot.clock, disk, None, &boot.charter, key, roster, settings, seed),
             None => open_lone(disk, Arc::new(self.anchor.clone()), &boot.charter, key, settings, seed)
                 .map(|(machine, store)| (Seated::lone(machine), store)),
         };
         let key = boot.key.public().signing;
         let (endpoint, store) = opened.expect("no crash leaves a disk that cannot be opened");
-        let mesh_endpoint = MeshEndpoint::new(boot.charter, boot.key, boot.settings, boot.seed);
         let (mailbox, term_served, wake_at, item_bytes, jobs) = Default::default();
-        self.running =
-            Some(Running { mesh_endpoint, endpoint, key, mailbox, term_served, store, wake_at, item_bytes, jobs });
+        self.running = Some(Running { endpoint, key, mailbox, term_served, store, wake_at, item_bytes, jobs });
     }
 
     /// The jobs under way stop at some step of their work.
@@ -117,8 +122,8 @@ impl<E: Machine> Site<E> {
 }
 
 impl<E: Machine> Running<E> {
-    /// Returns the relays that it has excluded.
-    pub fn take_inputs(&mut self, now: Duration, clock: Instant, score: &mut Score) -> Vec<NodeId> {
+    pub fn take_inputs(&mut self, turn: &mut Turn, inputs: Vec<Input>, score: &mut Score) {
+        let Turn { now, clock, .. } = *turn;
         while let Some((_, from, letter)) = self.mailbox.pop_front_if(|(due, ..)| *due <= now) {
             match letter {
                 Letter::Frame(frame) => {
@@ -126,32 +131,22 @@ impl<E: Machine> Running<E> {
                         score.note_violation(now, format!("a member refused its peer's frame: {flaw}"));
                     }
                 }
-                Letter::Routes(routes) => self.mesh_endpoint.import_routes(clock, *routes),
+                Letter::Routes(routes) => turn.mesh_endpoint.import_routes(clock, *routes),
                 Letter::Hangup => _ = self.endpoint.with_member(clock, |member| member.handle_hangup(&from)),
             }
         }
-        let mut convicts = Vec::new();
-        while let Some(event) = self.mesh_endpoint.poll_event() {
-            match event {
-                Event::Item(item) => self.endpoint.handle_item(clock, item.join()),
-                Event::Status(status) => self.endpoint.handle_status(clock, status),
-                Event::Convicted(conviction) => {
-                    exclude(&mut self.mesh_endpoint, &conviction, now, clock, score);
-                    convicts.push(conviction.verdict.relay);
-                }
-            }
-        }
+        inputs.into_iter().for_each(|input| input.feed(&mut self.endpoint, clock));
         for (_, job) in self.jobs.iter_mut().filter_map(|slot| slot.take_if(|(ends, _)| *ends <= now)) {
             self.endpoint.handle_done(clock, self.store.run(job));
         }
         if self.endpoint.poll_timeout().is_some_and(|deadline| deadline <= clock) {
             self.endpoint.handle_timeout(clock);
         }
-        convicts
     }
 
     /// Returns whether it has begun to lead in the mesh.
-    pub fn give_outputs(&mut self, now: Duration, clock: Instant, sync_time: Duration, rng: &mut impl Rng) -> bool {
+    pub fn give_outputs(&mut self, turn: &mut Turn, port: Port, sync_time: Duration, rng: &mut impl Rng) -> bool {
+        let Turn { now, clock, .. } = *turn;
         for (slot, worker) in self.jobs.iter_mut().zip(WORKERS).filter(|(slot, _)| slot.is_none()) {
             let job = self.endpoint.poll_job(clock, worker);
             *slot = job.map(|job| (now + Duration::from_micros(rng.random_range(JOB_TIME_US)).max(sync_time), job));
@@ -159,19 +154,10 @@ impl<E: Machine> Running<E> {
         let mut has_taken_over = false;
         while let Some(call) = self.endpoint.poll_mesh() {
             has_taken_over |= matches!(call, MeshCall::Lead(_));
-            match call {
-                MeshCall::Send { lane, item, payload_bytes } => {
-                    self.item_bytes += item.len();
-                    self.mesh_endpoint.send_in(lane, item, payload_bytes);
-                }
-                MeshCall::SendIfIdle(lane, item) => self.mesh_endpoint.send_if_idle(lane, item),
-                MeshCall::Clear => self.mesh_endpoint.clear(),
-                MeshCall::ClearBulk => self.mesh_endpoint.clear_bulk(),
-                MeshCall::Join(session) => self.mesh_endpoint.join(session),
-                MeshCall::SetStatus(status) => self.mesh_endpoint.set_status(status),
-                MeshCall::Lead(term) => self.mesh_endpoint.lead(clock, term),
-                MeshCall::Follow => self.mesh_endpoint.follow(clock),
+            if let MeshCall::Send { item, .. } = &call {
+                self.item_bytes += item.len();
             }
+            port.apply(call, turn.mesh_endpoint, clock);
         }
         self.endpoint.check_invariants();
         let timeout = self.endpoint.poll_timeout().map(|deadline| now + (deadline - clock));

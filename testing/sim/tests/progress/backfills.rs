@@ -115,7 +115,7 @@ fn a_backfill_passes_a_backlog_of_live_messages() {
 fn a_short_backfill_takes_few_round_trips() {
     const ROUND_TRIP_S: f64 = 0.6;
     for (node, report) in
-        [(NodeId::SENDER, Streams::sender_report as fn(&_) -> _), (NodeId::RECEIVER, Streams::receiver_report)]
+        [(NodeId::SENDER, <Streams>::sender_report as fn(&_) -> _), (NodeId::RECEIVER, <Streams>::receiver_report)]
     {
         let mut case = Case::new(400.0, 30.0).chain(2, ROUND_TRIP_S * 1e3 / 6.0).restart(10.0, node, Disk::Empty);
         case.workload.load.rate = vec![(0.0, 1000.0), (7.0, 20.0)];

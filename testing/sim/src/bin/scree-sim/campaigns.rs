@@ -20,6 +20,14 @@ pub struct Chaos {
     /// Of each end: 1, 3 or 5
     #[arg(long, default_value = "1")]
     pub members: Members,
+    // Both gain a check of streams beside `main`. They are off so that a seed keeps its run; turn them on after a change
+    // to the carrier or to the roles. See journal/several-streams.md.
+    /// Plays whole endpoints with one stream that goes from the receiver to the sender
+    #[arg(long)]
+    pub reversed: bool,
+    /// Plays whole single ends with main, a live stream that goes back, and a bulk stream
+    #[arg(long, conflicts_with_all = ["reversed", "members"])]
+    pub three_streams: bool,
 }
 
 #[derive(Args)]

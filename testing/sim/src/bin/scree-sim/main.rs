@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::{Parser, Subcommand};
-use scree_sim::{MeshEndpoints, Streams};
+use scree_sim::{MeshEndpoints, Reversed, Streams, ThreeStreams};
 
 #[derive(Parser)]
 #[command(about = "Runs Scree's protocol code on a virtual clock. The same seed gives the same run.")]
@@ -47,6 +47,8 @@ fn main() -> Result<ExitCode> {
             bail!("--machines cannot charge for --real-signatures")
         }
         Command::Run(run) => run.play(whole)?,
+        Command::Chaos(chaos) if chaos.three_streams => chaos.play::<Streams<ThreeStreams>>(),
+        Command::Chaos(chaos) if chaos.reversed => chaos.play::<Streams<Reversed>>(),
         Command::Chaos(chaos) if whole || !chaos.members.is_lone() => chaos.play::<Streams>(),
         Command::Chaos(chaos) => chaos.play::<MeshEndpoints>(),
         Command::Droppers(_) if whole => bail!("droppers are pursued on the mesh layer alone"),

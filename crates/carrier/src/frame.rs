@@ -1,0 +1,50 @@
+//! How an item says whose it is. The mesh encrypts all of this, and FORMATS.md in `crates/mesh` describes it.
+//!
+//! `main`'s items have no header. Each begins with its session, which is as many random bytes as [`MARK`] has.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{Malformed, Rope, encode};
+use scree_stream::{Digest, ShortDigest, StreamId};
+
+const MARK: &[u8; 16] = b"\0scree frame 1\0\0";
+const HEADER_BYTES_MAX: usize = 1 + size_of::<StreamId>() + size_of::<u32>() + size_of::<ShortDigest>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Header {
+    Item(StreamId),
+    /// With its length, since the mesh may append zeros. It has a digest for the reason that a batch has one: relays
+    /// could make one item out of two, if a site is resumed from a snapshot of its memory.
+    Status(StreamId, u32, ShortDigest),
+    /// From one site to the other, about the exclusions.
+    Note,
+}
+
+/// Copies none of the body.
+pub fn wrap(header: Header, body: &Rope) -> Rope {
+    Rope::from_iter([Bytes::from(encode(&(MARK, header)))].into_iter().chain(body.within(0..body.len())))
+}
+
+pub fn wrap_status(id: StreamId, status: Bytes) -> Rope {
+    wrap(Header::Status(id, status.len() as u32, digest_of(id, &status)), &status.into())
+}
+
+/// Takes the header off `item`, unless that is `main`'s. Copies none of a stream's item.
+pub fn unwrap(item: &mut Rope) -> Result<Option<Header>, Malformed> {
+    if !item.strands().flatten().take(MARK.len()).eq(MARK) {
+        return Ok(None);
+    }
+    let front = Vec::from_iter(item.strands().flatten().skip(MARK.len()).take(HEADER_BYTES_MAX).copied());
+    let mut rest = &front[..];
+    let header = Header::deserialize(&mut rest).map_err(|_| Malformed)?;
+    item.split_to(MARK.len() + front.len() - rest.len());
+    if let Header::Status(id, length, digest) = header {
+        let status = item.split_to(length as usize).map(Rope::join);
+        *item = status.filter(|status| digest_of(id, status) == digest).ok_or(Malformed)?.into();
+    }
+    Ok(Some(header))
+}
+
+fn digest_of(id: StreamId, status: &[u8]) -> ShortDigest {
+    Digest::of(&[&id.0, status].concat()).short()
+}

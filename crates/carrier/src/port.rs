@@ -1,0 +1,68 @@
+//! Makes one stream's calls on the mesh endpoint that all share.
+
+use bytes::Bytes;
+use scree_base::{Flow, Instant, Lane, PerLane, Rope};
+use scree_mesh::MeshEndpoint;
+use scree_stream::{MeshCall, StreamId};
+
+use crate::frame::{Header, wrap, wrap_status};
+
+/// One stream's way into the mesh. It has no state, so each stream's thread can keep a copy.
+#[derive(Clone, Copy, Debug)]
+pub struct Port {
+    /// `None` for `main`, which alone has the packets' status, chooses between twins, and leads or follows.
+    id: Option<StreamId>,
+    /// For the items of each of the stream's own lanes, which keep their order.
+    flows: PerLane<Flow>,
+}
+
+impl Port {
+    pub const MAIN: Port = Port::new(0, None, Lane::Live);
+
+    /// `class` is the lane for all but the stream's backfills.
+    pub(crate) const fn new(index: u8, id: Option<StreamId>, class: Lane) -> Port {
+        let flows = [Flow { lane: class, number: 2 * index }, Flow { lane: Lane::Bulk, number: 2 * index + 1 }];
+        Port { id, flows: PerLane(flows) }
+    }
+
+    /// Calls must be made in the order in which the stream gave them.
+    pub fn apply(self, call: MeshCall, mesh_endpoint: &mut MeshEndpoint, now: Instant) {
+        let Port { id, flows } = self;
+        match (call, id) {
+            (MeshCall::Send { lane, item, payload_bytes }, _) => {
+                mesh_endpoint.send_in(flows[lane], self.frame(item), payload_bytes);
+            }
+            (MeshCall::SendIfIdle(lane, item), _) => mesh_endpoint.send_if_idle(flows[lane], self.frame(item)),
+            (MeshCall::Clear, _) => mesh_endpoint.clear(&flows.0),
+            (MeshCall::ClearBulk, _) => mesh_endpoint.clear(&[flows[Lane::Bulk]]),
+            (MeshCall::SetStatus(status), None) => mesh_endpoint.set_status(status),
+            (MeshCall::Join(session), None) => mesh_endpoint.join(session),
+            (MeshCall::Lead(term), None) => mesh_endpoint.lead(now, term),
+            (MeshCall::Follow, None) => mesh_endpoint.follow(now),
+            (MeshCall::SetStatus(status), Some(id)) => {
+                mesh_endpoint.set_flow_status(flows[Lane::Live], Some(wrap_status(id, status)));
+            }
+            (MeshCall::Join(_) | MeshCall::Lead(_), Some(_)) => {}
+            (MeshCall::Follow, Some(_)) => {
+                mesh_endpoint.clear(&flows.0);
+                mesh_endpoint.set_flow_status(flows[Lane::Live], None);
+            }
+        }
+    }
+
+    fn frame(self, item: Rope) -> Rope {
+        if let Some(id) = self.id { wrap(Header::Item(id), &item) } else { item }
+    }
+}
+
+/// Notes go behind `main`'s backfills, and only one at a time.
+const NOTES: Flow = Port::MAIN.flows.0[Lane::Bulk as usize];
+
+pub fn may_send_note(mesh_endpoint: &MeshEndpoint) -> bool {
+    mesh_endpoint.is_leading() && mesh_endpoint.is_idle(NOTES)
+}
+
+/// It comes out as a [`crate::Delivery::Note`], or is lost.
+pub fn send_note(mesh_endpoint: &mut MeshEndpoint, note: Bytes) {
+    mesh_endpoint.send_if_idle(NOTES, wrap(Header::Note, &note.into()));
+}
