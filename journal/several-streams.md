@@ -15,6 +15,9 @@ endpoints need new origins at every relay, and compete blindly for the line. Lan
 checks, which all read the declaration in `Settings`: whose key may play the role, whose roster a member's folder has, and who signs receipts. The
 checks were not relaxed to "any endpoint", since a sending site could then sign its own receipts. `Machine::END` remains as the role's site in `main`.
 
+The first split of a lone end's start asked for the log's reach after the receiver had hidden what follows a gap, and not before. The simulated
+chaos passed all the same, and four of the recovery stories caught it.
+
 **A declared id begins with `declared`.** `main` has no declaration, so with only the root key nothing would tell its receipts from those of another
 stream that the same site receives. Appending the declaration is not enough, since anybody can cut it off. A second signature tag would have changed
 the receiver. With the mark, the signed id itself says that it is not `main`'s, and a start refuses swapped folders and anchors in both directions. An

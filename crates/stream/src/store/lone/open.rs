@@ -98,15 +98,18 @@ impl Store {
         check_replay(&log, start, &milestones, settings)?;
         let (mut extents, batches, own_through) =
             VerifiedExtents::open(role, stamps, &log, checkpoint.get(), Released::of(&retention))?;
-        let written = anchored_reach.written();
+        // It is asked first, since what a receiver goes on to hide still counts as reached.
+        let (written, reach_before) = (anchored_reach.written(), log.reach());
         let Tail { batches, ring, mirror, tips } = match role {
             Role::Sender => {
                 Tail::of_sender(anchor_disk, (&anchor, &anchored_reach), (start, batches), &mut extents, seed)?
             }
             Role::Receiver => Tail::of_receiver((start, batches), &mut extents),
         };
-        let mirrored = batches.last().filter(|_| mirror.is_some()).map_or(0, |last| last.end.position);
-        let reach = log.reach().max(mirrored);
+        let reach = match role {
+            Role::Sender => log.reach().max(batches.last().map_or(0, |last| last.end.position)),
+            Role::Receiver => reach_before,
+        };
         if extents.are_stored() {
             legacy::remove_leftovers(&*disk)?;
         }
