@@ -61,11 +61,25 @@ Commands went on `main` at 100 a second, on a calm mesh of 12 relays, for 15 s o
 No packet went in the scheduled mode. **The target of 100 ms above the p99 alone is missed.** The likely cause, which was not traced, is that bulk
 that has left keeps its place: the line lost 1 to 2% of the packets, and one run of bytes is delivered in order.
 
+## The daemon, on the branch `streams-wip`
+
+That branch hosts several streams between single ends: `streams` in `topology.json`, `[endpoint.streams.NAME]`, the field `stream` and its echo,
+`scree receipt verify --stream`, a status and a drain that cover every stream that the site hosts, and a fence that closes every intake. Each stream
+gets a copy of the config with its own folders, so the code that opens and watches `main` serves it unchanged. Groups and TLS are refused.
+
+On real processes, an independent check found the API's refusals right. Four streams kept their messages through corrupt relays, kills and pauses on one
+seed, but the lab's power cuts and empty disks reached only `main`'s folders. Beside a burst on a shared line of 20 Mbit/s, commands had a p99 of 1,243
+and 436 ms in two tries, against 164 and 126 alone. With the burst going the other way it was 145 against 126.
+
+It is not merged, since a status of 0 does not yet mean that any disk may go. **A site whose config leaves out a stream knows nothing of it,** and calls
+itself well while the far end has that stream's only copy. `backup`, `reinstate`, `salvage` and `check` see only `main` too.
+
 ## What is next
 
-1. **Single ends in the daemon.** `streams` in `topology.json`, `[endpoint.streams.NAME]`, the field `stream` and its echo, and one driver for each
-   stream. `site/mesh.rs` still gives every input to `main`. Before a user can reach it, three of the ways to go wrong need their tests: a status or a
-   drain that looks at one stream, a fence that leaves another intake open, and one stream that fills another's disk.
+1. **Finish single ends.** Have each site report the streams that it hears of and does not host (`Carrier::strays` counts their frames). Give the
+   commands, both libraries, the metrics, the page, the rights, Kafka and the lab's disk faults a stream, and generate the Python messages again. One
+   stream's unreadable folder must not keep `main` from starting, nor its growth fill `main`'s disk, and neither has a test. Only `main` gets the
+   farewell at a stop, and the checks of the anchor's room go by the site and not by the role. Nothing adds a stream to a mesh that exists.
 2. **Commands beside bulk.** Bound the bulk that has left by what the path delivers in a round trip, or deliver the lanes apart. Then measure the
    fallback modes, the cost of idle streams, and the full rate.
 3. **Groups.** The carrier ignores a further stream's `Lead`, and a follower's mesh endpoint would keep such a stream's items. Decide how all streams
@@ -73,4 +87,4 @@ that has left keeps its place: the line lost 1 to 2% of the packets, and one run
 4. **Evidence on the way back.** Only the site `sender` audits, and `mode/absence.rs` expects only that site to miss the other.
 5. **A site that is resumed from a snapshot of its memory** can send other data at the same offsets. An item of a stream is tied to its secret session,
    but a status frame is not. If relays shift the items' bounds, a producer's payload could pass for one. Key the digest with the ends' shared secret.
-6. A new root key must sign the declarations again. The stops' texts say "sender" for the role. `Carrier::strays` is in no metric. Then tunnels.
+6. A new root key must sign the declarations again. The stops' texts say "sender" for the role. Then tunnels.

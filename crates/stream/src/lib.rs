@@ -69,7 +69,8 @@ pub use revision::{Revision, Revisions};
 pub use role::Role;
 pub use seated::{ReadIndex, Seated};
 pub use sender::{
-    Answer, Bookmark, Fill, Locator, Lookup, Placement, Reason, Refusal, Sender, Unmatched, Verification, Verifier,
+    Answer, Bookmark, Fill, Locator, Lookup, Placement, Reason, Refusal, Refused, Sender, Unmatched, Verification,
+    Verifier,
 };
 pub use settings::Settings;
 pub use store::{

@@ -9,18 +9,17 @@ use anyhow::{Context, Result, bail};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{FileType, Mode, OFlags, open};
+use rustix::fs::{FileType, Mode, OFlags, fstat, open};
 use rustix::io::{Errno, ioctl_fionread, read};
 use rustix::param::page_size;
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use rustix::stdio::dup2_stdout;
 
+use super::signals::ENDING;
 use crate::cli::whole_lines::{self, LOOK_GAP_MAX, Looks, is_closed, kind_of, pipe_room};
 
 /// The most that Linux grants by default.
 const BATCH_PIPE_BYTES: usize = 1 << 20;
-/// These would leave a line in the pipe that nobody answers for.
-const ENDING_SIGNALS: [Signal; 5] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM, Signal::SIGTSTP];
 const NO_WITHDRAWAL: &str = "lines that can go out of date cannot be taken back from a socket, or from another user's \
     pipe. Use `--exec` for a program that acts on them, or `| cat` for one that only keeps a record";
 
@@ -36,18 +35,24 @@ struct Pipe {
     /// It is neither end. A read end would hide that the program has gone, and a write end that the lines have ended.
     path: Option<OwnedFd>,
     usual_size: usize,
-    /// Readable while one of [`ENDING_SIGNALS`] is held back.
+    /// As after `2>&1`. A warning must not wait for room then, since no line is taken back meanwhile.
+    has_stderr: bool,
+    /// These would leave a line in the pipe that nobody answers for.
+    fatal: SigSet,
+    /// Readable while one of those is held back.
     signals: SignalFd,
     holds_signals: bool,
 }
 
 impl Output {
-    pub fn of_stdout() -> Result<Output> {
+    pub fn of_stdout(are_signals_caught: bool) -> Result<Output> {
         let stdout = io::stdout();
         let pipe = fcntl_getpipe_size(&stdout).ok().map(|usual_size| {
             let path = open("/proc/self/fd/1", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-            let signals = SignalFd::with_flags(&SigSet::from_iter(ENDING_SIGNALS), SfdFlags::SFD_CLOEXEC)?;
-            anyhow::Ok(Pipe { path, usual_size, signals, holds_signals: false })
+            let fatal = SigSet::from_iter(ENDING.into_iter().filter(|_| !are_signals_caught).chain([Signal::SIGTSTP]));
+            let signals = SignalFd::with_flags(&fatal, SfdFlags::SFD_CLOEXEC)?;
+            let [own, other] = [fstat(&stdout), fstat(io::stderr())].map(|it| it.map(|it| (it.st_dev, it.st_ino)));
+            anyhow::Ok(Pipe { path, usual_size, has_stderr: own == other, fatal, signals, holds_signals: false })
         });
         let is_socket = kind_of(&stdout)? == FileType::Socket;
         Ok(Output { stdout, pipe: pipe.transpose()?, is_socket, looks: Looks::default() })
@@ -75,12 +80,13 @@ impl Output {
     /// single page wakes its writer just when it is empty.
     pub fn make_room(&self, lines: Option<usize>) -> io::Result<usize> {
         let Some(pipe) = &self.pipe else { return Ok(usize::MAX) };
-        let wanted = lines.map_or(pipe.usual_size, |lines| if lines == 1 { page_size() } else { BATCH_PIPE_BYTES });
+        let size_for = |lines| if lines == 1 && !pipe.has_stderr { page_size() } else { BATCH_PIPE_BYTES };
+        let wanted = lines.map_or(pipe.usual_size, size_for);
         let mut size = fcntl_getpipe_size(&self.stdout)?;
         if size < wanted || size > wanted && lines.is_some() {
             size = fcntl_setpipe_size(&self.stdout, wanted).unwrap_or(size);
         }
-        Ok(pipe_room(size, self.held_bytes()?))
+        Ok(pipe_room(size, self.held_bytes()?) / if pipe.has_stderr { 2 } else { 1 })
     }
 
     /// Says whether anybody still reads.
@@ -121,8 +127,7 @@ impl Output {
     pub fn hold_signals(&mut self, holds: bool) -> nix::Result<()> {
         let Some(pipe) = self.pipe.as_mut().filter(|pipe| pipe.holds_signals != holds) else { return Ok(()) };
         pipe.holds_signals = holds;
-        let signals = SigSet::from_iter(ENDING_SIGNALS);
-        if holds { signals.thread_block() } else { signals.thread_unblock() }
+        if holds { pipe.fatal.thread_block() } else { pipe.fatal.thread_unblock() }
     }
 
     pub fn has_signal(&self) -> bool {
