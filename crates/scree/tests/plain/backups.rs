@@ -65,8 +65,6 @@ fn one_backup_of_either_end_gives_back_the_stream() {
 #[test]
 fn a_backup_that_is_damaged_changed_or_unfinished_fails_its_check() {
     let mut mesh = Mesh::init_with_members(1);
-    // A backup has the parity too, which would mend so little rot.
-    mesh.configure_stream(|stream| stream.parity = false);
     mesh.start_all();
     // A file ends only between two commits.
     (0..6).for_each(|part| drop(mesh.succeed("send", &lines(500 * part + 1..=500 * (part + 1)))));
