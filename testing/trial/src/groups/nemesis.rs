@@ -152,6 +152,8 @@ impl Nemesis {
         let is_site_lost = world.lost_sites > self.recovered_sites;
         // A receiver that has restarted cannot prove that what a sender's site has lost was never saved.
         let lacks_accepted = world.senders.seats > 1 && is_site_lost && self.impaired == Some(NodeId::SENDER);
+        let has_mended = world.reports().flatten().any(|report| report.mended_files > 0);
+        world.tally.add("looks after a repair from parity", has_mended.into());
         for (index, report) in world.reports().enumerate() {
             let Some(report) = report else { continue };
             require!(

@@ -43,7 +43,12 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
 #[test]
 fn seeds_with_parity_pass() {
     let total = Tally::of_seeds(24, |seed| run(scree_trial::FIRST_SEED_WITH_PARITY + seed));
-    assert!(total.get("bits flipped") > 10 && total.get("runs that pruned") > 0, "{total}");
+    // A coin decides which of the two a rot is.
+    let rots = ["bits flipped", "sectors made unreadable"];
+    assert!(rots.map(|rot| total.get(rot)).iter().sum::<u64>() > 20, "{total}");
+    for event in rots.into_iter().chain(["looks after a repair from parity", "runs that pruned"]) {
+        assert!(total.get(event) > 0, "{event}:\n{total}");
+    }
 }
 
 #[test]
