@@ -20,3 +20,20 @@ Pricing full links so too was no better, and could keep a stream on a quick, nar
 ## Test
 
 `a_backfill_is_quick_beside_a_gang_that_delays_it` was expected to fail. One of those ten other seeds misses its 80 MB.
+
+## It held by its draw
+
+After many changes elsewhere the test failed, with 70 MB. Sixteen seeds (2 to 17) were played before and after them.
+
+| code | seeds under 80 MB | least | mean |
+|---|---|---|---|
+| Before those changes | 2 of 16 | 72 MB | 98 MB |
+| After them | 5 of 16 | 69 MB | 91 MB |
+| After them, with a credit of 16 MiB (seeds 2 to 9) | 0 of 8 | all 105 MB, 2 s early | 105 MB |
+
+The first two rows differ by no more than chance would make them. The slow seeds of both gain about 8 MB in each second, which is one credit. No single commit was sought, since the fault is in both.
+A trace (taken with the larger credit) showed why. The sender sends as soon as it hears of credit, and nothing then arrives for up to 0.9 s, which is two of the gang's delays. The first guess, that the new sets of suspects had changed the routes, was wrong: only the status reads them.
+
+The test asks for a third of the path, or 17 MB/s, which 8 MiB cannot carry over such a round trip. A plain credit of 16 MiB broke two other tests: over a link that narrows to 1 Mbit/s one seed backfilled 17 Mbit of the 20 demanded (not traced), and a backfill of 26 MB was over before its story's second pause.
+So the credit begins at 8 MiB as before, and grows to 16 once 16 have come. No test is changed. One job still writes only about 8 MiB, so the room that a receiver sets aside is the same.
+It costs up to 8 MiB more memory at each end during a backfill. The router still sends some packets through the gang, and a backfill still waits for each.

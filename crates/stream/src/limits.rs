@@ -52,10 +52,15 @@ pub const LINGER_MAX: Duration = Duration::from_millis(5);
 /// While receipts take no longer, a lone sender says *saved* on credit. A restart may then wait twice this for its counts.
 pub const CREDIT_ROUND_TRIP_MAX: Duration = Duration::from_millis(250);
 
-/// Backfill under way, which each end may hold in memory: 100 MB/s over a round trip of 80 ms.
-pub const BACKFILL_BYTES_MAX: u64 = 8 << 20;
+/// Backfill under way, which each end may hold in memory: 100 MB/s over a round trip of 160 ms. Relays that hold packets
+/// back can make that a second, and a third of the rated load must still pass then.
+pub const BACKFILL_BYTES_MAX: u64 = 16 << 20;
+/// It begins with this much, and grows once twice that has come, so that little waits for a narrow path.
+pub const BACKFILL_BYTES_MIN: u64 = 8 << 20;
 /// A reader waits this long behind that, before it is withdrawn.
 pub const READER_PATIENCE: Duration = Duration::from_secs(3);
+/// One job writes no further batch of a backfill once it has this much, which bounds the room that it needs.
+pub const FILL_BYTES_MAX: u64 = 8 << 20;
 /// Between backfills of one position.
 pub const REPEAT_REST_MIN: Duration = Duration::from_secs(4);
 pub const REPEAT_REST_MAX: Duration = Duration::from_secs(64);
@@ -144,7 +149,7 @@ pub const AGES_PERIOD_MAX: Duration = Duration::from_secs(60);
 /// rest lets a checkpoint grow by 10,000 producers.
 pub const RESERVE_BYTES_MAX: u64 = 1 << 20;
 /// A receiver with named readers sets aside this much more for backfills: enough for one commit and one fill.
-pub const BACKFILL_ROOM_BYTES_MAX: u64 = 2 * BACKFILL_BYTES_MAX;
+pub const BACKFILL_ROOM_BYTES_MAX: u64 = 2 * FILL_BYTES_MAX;
 pub const BACKFILL_ROOM_SEGMENTS: u64 = 4;
 /// A member sets aside this much more, unless a segment is less, for the batches that a leader had under way.
 pub const BATCH_ROOM_BYTES_MAX: u64 = (APPENDS_OUT_MAX * COMMIT_BYTES_MAX) as u64;

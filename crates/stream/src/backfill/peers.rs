@@ -16,7 +16,7 @@ use scree_log::{Span, Spans};
 
 use crate::Role;
 use crate::job::{Chore, Inventory};
-use crate::limits::{BACKFILL_BYTES_MAX, FETCH_BYTES_MAX, PEER_DELAY_MAX, PEER_PATIENCE, PEER_SPANS_MAX};
+use crate::limits::{FETCH_BYTES_MAX, FILL_BYTES_MAX, PEER_DELAY_MAX, PEER_PATIENCE, PEER_SPANS_MAX};
 use crate::recovery::base::{Base, BaseTip};
 use crate::retention::{Age, Retention, Watermarks};
 use crate::wire::Backfill;
@@ -361,7 +361,7 @@ impl Peers {
 
     fn has_room(&self) -> bool {
         let waiting_bytes: usize = self.arrived.iter().flat_map(|it| &it.batches).map(Bytes::len).sum();
-        (waiting_bytes as u64) < BACKFILL_BYTES_MAX
+        (waiting_bytes as u64) < FILL_BYTES_MAX
     }
 }
 

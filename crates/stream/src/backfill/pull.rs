@@ -6,7 +6,7 @@ use scree_log::Span;
 
 use crate::Mark;
 use crate::job::Chore;
-use crate::limits::{BACKFILL_BYTES_MAX, READER_PATIENCE};
+use crate::limits::{BACKFILL_BYTES_MAX, BACKFILL_BYTES_MIN, FILL_BYTES_MAX, READER_PATIENCE};
 use crate::wire::{Backfill, Want};
 
 /// One want. It waits for as long as its session lasts, and keeps what arrives until that is written.
@@ -19,14 +19,24 @@ pub struct Pull {
     writing: usize,
     /// Fewer after a failure, since there may be room for few, and it may take those to make older files due for pruning.
     writing_max: usize,
+    /// What this want has brought, and no longer holds.
+    released_bytes: u64,
     /// Since when a reader has waited beyond `next`.
     skipped_at: Option<Instant>,
 }
 
 impl Pull {
     pub fn new(id: u32, span: Span) -> Pull {
-        let want = Want { id, first: span.first, last: span.last, credit_bytes: BACKFILL_BYTES_MAX };
-        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, writing_max: usize::MAX, skipped_at: None }
+        let want = Want { id, first: span.first, last: span.last, credit_bytes: BACKFILL_BYTES_MIN };
+        Pull {
+            want,
+            next: span.first,
+            arrived: Vec::new(),
+            writing: 0,
+            writing_max: usize::MAX,
+            released_bytes: 0,
+            skipped_at: None,
+        }
     }
 
     pub fn want(&self) -> Want {
@@ -49,8 +59,8 @@ impl Pull {
     /// Asks for the rest anew, and gives up what is on its way. On a narrow path that is the work of minutes.
     pub fn hurry(&mut self, id: u32) {
         let held_bytes: u64 = self.arrived.iter().map(|(_, body)| body.len() as u64).sum();
-        self.want = Want { id, credit_bytes: BACKFILL_BYTES_MAX.saturating_sub(held_bytes), ..self.want };
-        (self.next, self.skipped_at) = (self.want.first, None);
+        self.want = Want { id, credit_bytes: BACKFILL_BYTES_MIN.saturating_sub(held_bytes), ..self.want };
+        (self.next, self.skipped_at, self.released_bytes) = (self.want.first, None, 0);
     }
 
     pub fn handle_backfill(&mut self, backfill: Backfill, body: Bytes) {
@@ -115,10 +125,20 @@ impl Pull {
 
     fn release(&mut self, count: usize) {
         self.writing = self.writing.saturating_sub(count);
-        self.want.credit_bytes += self.arrived.drain(..count).map(|(_, body)| body.len() as u64).sum::<u64>();
+        let bytes: u64 = self.arrived.drain(..count).map(|(_, body)| body.len() as u64).sum();
+        let allowed =
+            |released: u64| released.saturating_sub(BACKFILL_BYTES_MIN).clamp(BACKFILL_BYTES_MIN, BACKFILL_BYTES_MAX);
+        self.want.credit_bytes += bytes + allowed(self.released_bytes + bytes) - allowed(self.released_bytes);
+        self.released_bytes += bytes;
     }
 }
 
+/// The first batches that follow each other without a gap, as far as one job takes them.
 fn first_run(arrived: &[(Backfill, Bytes)]) -> Option<&[(Backfill, Bytes)]> {
-    arrived.chunk_by(|(one, _), (next, _)| one.last.saturating_add(1) == next.first).next()
+    let mut bytes = 0;
+    let goes_on = |(one, body): &(Backfill, Bytes), (next, _): &(Backfill, Bytes)| {
+        bytes += body.len() as u64;
+        one.last.saturating_add(1) == next.first && bytes < FILL_BYTES_MAX
+    };
+    arrived.chunk_by(goes_on).next()
 }

@@ -129,7 +129,7 @@ fn a_short_backfill_takes_few_round_trips() {
     }
 }
 
-/// All that is under way takes a round trip, and arrives in bursts. The requester's credit allows 8 MiB in each.
+/// All that is under way takes a round trip, and arrives in bursts. The requester's credit allows 8 to 16 MiB in each.
 #[test]
 fn live_messages_do_not_slow_a_backfill_on_a_long_path() {
     let mut case = Case::new(400.0, 170.0).chain(2, 5000.0 / 6.0).restart(100.0, NodeId::RECEIVER, Disk::Empty);
