@@ -8,7 +8,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 [the guarantee](guarantee.md), [records](evidence.md) and [recovery](stream-recovery.md), in that order.
 [The glossary](glossary.md) explains the terms, the workloads and the attacks.
 
-[The bugs](bugs/README.md) have a list of their own, with one file for each, and [what their fixes cost](cost-of-format-5.md).
+[The bugs](bugs/README.md) have a list of their own, with one file for each, and what the fixes of [format 5](cost-of-format-5.md) and [format 6](cost-of-format-6.md) cost.
 
 ## Where the work stands
 
@@ -232,6 +232,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Benchmarks from this repository alone, and beside NATS](benchmarks.md). What makes that comparison fair.
 - [Circles of imports, and the field's words](layout.md). Eighteen circles, and what was left as it is.
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.
+- [Several streams](several-streams.md). Roles apart from sites, the carrier, and what the daemon still needs.
 - [A quick tier of tests](test-tiers.md). Where the suite's time went, and how CI shares its cores.
 - [Invariants after every step](invariants.md). What the simulators check inside the endpoints.
 - Attacking [the sender's fixes](attacking-the-senders-fixes.md) and [the receiver's](attacking-the-receivers-fixes.md) of 0.6.0. What broke, what held, and what was not tried.

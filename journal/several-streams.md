@@ -61,9 +61,9 @@ Commands went on `main` at 100 a second, on a calm mesh of 12 relays, for 15 s o
 No packet went in the scheduled mode. **The target of 100 ms above the p99 alone is missed.** The likely cause, which was not traced, is that bulk
 that has left keeps its place: the line lost 1 to 2% of the packets, and one run of bytes is delivered in order.
 
-## The daemon, on the branch `streams-wip`
+## The daemon, as a patch
 
-That branch hosts several streams between single ends: `streams` in `topology.json`, `[endpoint.streams.NAME]`, the field `stream` and its echo,
+[This patch](patches/streams-in-the-daemon.patch), against 9cbfc506, hosts several streams between single ends: `streams` in `topology.json`, `[endpoint.streams.NAME]`, the field `stream` and its echo,
 `scree receipt verify --stream`, a status and a drain that cover every stream that the site hosts, and a fence that closes every intake. Each stream
 gets a copy of the config with its own folders, so the code that opens and watches `main` serves it unchanged. Groups and TLS are refused.
 
