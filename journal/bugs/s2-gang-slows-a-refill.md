@@ -30,6 +30,7 @@ After many changes elsewhere the test failed, with 70 MB. Sixteen seeds (2 to 17
 | Before those changes | 2 of 16 | 72 MB | 98 MB |
 | After them | 5 of 16 | 69 MB | 91 MB |
 | After them, with a credit of 16 MiB (seeds 2 to 9) | 0 of 8 | all 105 MB, 2 s early | 105 MB |
+| After them, with a credit that grows (seeds 7 to 10, which had 72 to 84 MB) | 0 of 4 | all 105 MB | 105 MB |
 
 The first two rows differ by no more than chance would make them. The slow seeds of both gain about 8 MB in each second, which is one credit. No single commit was sought, since the fault is in both.
 A trace (taken with the larger credit) showed why. The sender sends as soon as it hears of credit, and nothing then arrives for up to 0.9 s, which is two of the gang's delays. The first guess, that the new sets of suspects had changed the routes, was wrong: only the status reads them.
