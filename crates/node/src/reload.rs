@@ -15,6 +15,7 @@ use scree_base::{Instant, NodeId, SecretKey};
 use scree_mesh::fleet::Gossip;
 use scree_net::{Clock, Identity};
 
+use crate::clock_steps::ClockSteps;
 use crate::courier::Courier;
 use crate::expiry::{DAY_S, Expiry};
 use crate::{Config, Standing, charter_file, issue_notes, key_file, key_notes, next_key, process, published};
@@ -48,6 +49,8 @@ pub fn start(
     let (standing, (calls, called)) = (config.standing()?, mpsc::channel());
     let gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
     process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
+    let steps = ClockSteps::watch()?;
+    courier.wake_on(&steps.timer)?;
     let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default(), reach: Arc::default() };
     let mut reloader = Reloader {
         is_stored: false,
@@ -67,7 +70,7 @@ pub fn start(
         reach: handle.reach.clone(),
     };
     reloader.settle();
-    thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called))?;
+    thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called, steps))?;
     Ok(handle)
 }
 
@@ -153,7 +156,7 @@ pub(crate) struct Reloader {
 }
 
 impl Reloader {
-    fn run(mut self, mut courier: Courier, called: mpsc::Receiver<Request>) {
+    fn run(mut self, mut courier: Courier, called: mpsc::Receiver<Request>, steps: ClockSteps) {
         let (clock, mut warn_at, mut retry_at) = (Clock::start(), Instant::START, Instant::START);
         loop {
             let now = clock.now();
@@ -165,6 +168,9 @@ impl Reloader {
             self.reach.is_unreachable.store(self.gossip.is_unreachable(), Relaxed);
             self.reach.is_unanswered.store(self.gossip.is_unanswered(), Relaxed);
             self.follow_log();
+            if steps.take() {
+                self.gossip.greet();
+            }
             self.gossip.handle_timeout(now);
             called.try_iter().for_each(|call| call(&mut self));
             self.tell_if_informed();
@@ -178,14 +184,21 @@ impl Reloader {
                 warn_at = now + EXPIRY_CHECK_GAP;
                 self.warn_of_expiry();
             }
-            if now >= retry_at {
+            if now >= retry_at && self.needs_retries() {
                 retry_at = now + RETRY_GAP;
                 self.is_stored = self.is_stored && published::is_stored(&self.started_with, &self.standing.charter);
                 self.settle();
             }
             courier.transmit(now, &mut self.gossip, &self.addresses);
-            courier.wait(self.gossip.poll_timeout().map_or(retry_at, |at| at.min(retry_at)) - clock.now());
+            let timers = [self.gossip.poll_timeout(), self.needs_retries().then_some(retry_at)];
+            courier.wait(timers.into_iter().flatten().fold(warn_at, Instant::min) - clock.now());
         }
+    }
+
+    /// An endpoint also keeps looking that its copies are still there. A relay that has lost its own asks for another.
+    fn needs_retries(&self) -> bool {
+        let is_settled = self.is_stored && self.is_applied && self.gossip.log().serial() <= self.standing.log.serial();
+        !is_settled || !self.config.node.is_relay()
     }
 
     fn tell_if_informed(&mut self) {

@@ -108,6 +108,12 @@ enum Step<'a> {
         call: u8,
         report: &'a [u8],
     },
+    /// As a caller or as a callee, whichever fits the call.
+    Greet {
+        call: u8,
+        flag: bool,
+        proof: Option<u8>,
+    },
 }
 
 struct Bench {
@@ -141,7 +147,9 @@ pub fn calls(input: &[u8]) {
 pub fn call_seeds() -> Vec<Vec<u8>> {
     let has = Summary { log: STOCK.logs[1].position(), replies: vec![1], ..Summary::default() };
     let talk = [Message::Ask { caller: NodeId::SENDER, has: has.clone() }, Message::Has { has, hears_more: true }];
-    vec![STOCK.messages[..3].iter().chain(&talk).flat_map(Message::encode).collect()]
+    let hello =
+        [Message::Hello { wants_proof: true }, Message::Ask { caller: NodeId::SENDER, has: Summary::default() }];
+    Vec::from([talk, hello].map(|talk| STOCK.messages[..3].iter().chain(&talk).flat_map(Message::encode).collect()))
 }
 
 impl Bench {
@@ -179,6 +187,17 @@ impl Bench {
                 let signature = *key(NEIGHBOURS[1]).sign(Heartbeat { roll_digest, report: report.into() }).signature();
                 let reply = Message::Reply(id, Reply { index: 0, report: report.into(), signature });
                 gossip.handle_bytes(*now, pick(call)?, &reply.encode());
+            }
+            Step::Greet { call, flag, proof } => {
+                let proof = proof.and_then(|place| match &STOCK.messages[usize::from(place) % STOCK.messages.len()] {
+                    Message::Block(block) => Some(block.clone()),
+                    _ => None,
+                });
+                let message = match pick(call)? {
+                    Call::Dialled(_) => Message::Welcome { asks_at_start: flag, proof },
+                    Call::Accepted(_) => Message::Hello { wants_proof: flag },
+                };
+                gossip.handle_bytes(*now, pick(call)?, &message.encode());
             }
             Step::Claim { call, log: (volume, serial, blocks), has_roll, replies, hears_more } => {
                 let log = Position { volume: volume.into(), serial: serial.into(), blocks: blocks.into() };

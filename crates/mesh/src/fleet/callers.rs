@@ -22,7 +22,10 @@ pub(super) struct Caller {
     pub reader: Reader,
     pub deadline: Instant,
     pub needs_udp: bool,
-    source: IpAddr,
+    /// Whether it wants proof, from its `Hello` until that is answered.
+    pub hello: Option<bool>,
+    pub source: IpAddr,
+    has_greeted: bool,
     has_brought_news: bool,
     has_promise: bool,
     /// These two are since its last news.
@@ -39,7 +42,9 @@ impl Callers {
             reader,
             deadline,
             needs_udp: false,
+            hello: None,
             source,
+            has_greeted: false,
             has_brought_news: false,
             has_promise: false,
             has_asked: false,
@@ -73,6 +78,13 @@ impl Caller {
     /// Returns whether it is the first.
     pub fn note_promise(&mut self) -> bool {
         !std::mem::replace(&mut self.has_promise, true)
+    }
+
+    /// Returns whether it is the first.
+    pub fn note_hello(&mut self, wants_proof: bool) -> bool {
+        let is_first = !std::mem::replace(&mut self.has_greeted, true);
+        self.hello = is_first.then_some(wants_proof);
+        is_first
     }
 
     /// Returns whether that is news.

@@ -3,16 +3,20 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 
-use scree_base::{BadSignature, ChangeLog, Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
+use scree_base::{
+    BadSignature, Block, ChangeLog, Charter, Instant, NodeId, Position, PublicKey, SecretKey, Signed, Verified,
+};
 
 use super::call_back::CallBack;
 use super::callers::Callers;
 use super::inquiry::{Awaited, Inquiry};
 use super::message::Reader;
 use super::neighbour::{Debt, Neighbour};
+use super::rota::Rota;
 use super::tuning::{
     ALL_REPEAT_BYTES_PER_S, ANSWER_TIME, BATCH_BYTES, CALL_GAP, CALL_TIME_MAX, DIAL_BURST, DIAL_GAP, DIALS_MAX,
-    GREETINGS, LINK_TEST_TIME_MAX, PATIENCE, REPEAT_BYTES_PER_S, ROLL_NAMES_MAX, ROTA_GAP, TRIES, UNANSWERED_TIME_MAX,
+    GREETINGS, LINK_TEST_TIME_MAX, PATIENCE, REPEAT_BYTES_PER_S, RESTS, ROLL_NAMES_MAX, ROTA_GAP, TRIES,
+    UNANSWERED_TIME_MAX,
 };
 use super::{Message, Report, Roll, RollCall, Summary};
 
@@ -43,8 +47,7 @@ pub struct Gossip {
     answered_at: Instant,
     /// When all dials so far would have been made, one [`DIAL_GAP`] apart.
     paced_until: Instant,
-    rota_at: Instant,
-    rota_turns: usize,
+    rota: Rota,
     actions: VecDeque<Action>,
 }
 
@@ -69,6 +72,8 @@ struct Dial {
     deadline: Instant,
     answer: Option<Summary>,
     awaits_promise: bool,
+    /// What the callee's `Welcome` has said, if it has come.
+    asks_at_start: Option<bool>,
 }
 
 impl Gossip {
@@ -92,12 +97,24 @@ impl Gossip {
             inquiry: (!charter.node.is_relay()).then(|| Inquiry::new(now)),
             answered_at: now,
             paced_until: now,
-            rota_at: now,
-            rota_turns: 0,
+            rota: Rota::new(now, charter.node),
             actions: VecDeque::new(),
         };
         gossip.adopt(charter, keys);
+        gossip.greet();
         gossip
+    }
+
+    /// For a node that may be behind without its neighbours' knowing: at a start, and when its machine may have been
+    /// resumed from a snapshot.
+    pub fn greet(&mut self) {
+        let count = self.neighbours.len();
+        for (place, neighbour) in self.neighbours.values_mut().enumerate() {
+            (neighbour.rests, neighbour.has_answered) = (0, false);
+            if (place + self.node.index()) % count < GREETINGS {
+                neighbour.call();
+            }
+        }
     }
 
     /// With the keys that the node holds, or none if it does not run under this charter.
@@ -191,6 +208,9 @@ impl Gossip {
             (Call::Accepted(number), message) => self.hear_caller(now, number, message, bytes),
             (Call::Dialled(peer), Some(Message::Has { has, hears_more })) => self.give(now, peer, has, hears_more),
             (Call::Dialled(peer), Some(Message::WillCall)) => self.take_promise(now, peer),
+            (Call::Dialled(peer), Some(Message::Welcome { asks_at_start, proof })) => {
+                self.take_welcome(peer, asks_at_start, proof)
+            }
             (Call::Dialled(_), _) => false,
         };
         if !messages.is_ok_and(|messages| messages.into_iter().all(goes_on)) {
@@ -203,10 +223,13 @@ impl Gossip {
         match call {
             Call::Accepted(number) => drop(self.callers.open.remove(&number)),
             Call::Dialled(peer) => {
+                let insists = !self.node.is_relay() || self.asks_at_start();
                 if let Some((_, neighbour)) = self.dials.remove(&peer).zip(self.neighbours.get_mut(&peer)) {
                     neighbour.called_at = Some(now);
                     // It may be the only one that would tell of a withdrawal.
-                    neighbour.tries = neighbour.tries.max((!self.node.is_relay() && neighbour.has.is_none()).into());
+                    if insists && !neighbour.has_answered {
+                        neighbour.call();
+                    }
                 }
             }
         }
@@ -220,14 +243,8 @@ impl Gossip {
         let overdue: Vec<_> = self.deadlines().filter(|&(at, _)| at <= now).collect();
         overdue.into_iter().for_each(|(_, call)| self.close(now, call));
         self.inquire(now);
-        if self.rota_due_at().is_some_and(|at| at <= now) {
-            let turn = (self.node.index() + self.rota_turns) % self.neighbours.len();
-            let is_in_doubt = self.call_back.is_in_doubt() || self.is_unanswered();
-            let (skipped, called) = if is_in_doubt { (0, usize::MAX) } else { (turn, 1) };
-            self.neighbours.values_mut().skip(skipped).take(called).for_each(|it| it.tries = it.tries.max(1));
-            // A node that has just started may be behind, and lets several neighbours know at once.
-            let gap = if self.rota_turns + 1 < self.neighbours.len().min(GREETINGS) { DIAL_GAP } else { ROTA_GAP };
-            (self.rota_at, self.rota_turns) = (now + gap, self.rota_turns + 1);
+        if self.rota.advance(now, &mut self.neighbours) && (self.call_back.is_in_doubt() || self.is_unanswered()) {
+            self.neighbours.values_mut().for_each(Neighbour::call);
         }
         while let Some((_, peer)) = self.next_dial().filter(|&(at, _)| at <= now) {
             self.dial(now, peer);
@@ -240,7 +257,7 @@ impl Gossip {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let step_at = self.inquiry.as_ref().map(|inquiry| inquiry.step_at);
-        let timers = [self.reply_at, step_at, self.rota_due_at(), self.next_dial().map(|(at, _)| at)];
+        let timers = [self.reply_at, step_at, self.rota.due_at(&self.neighbours), self.next_dial().map(|(at, _)| at)];
         self.deadlines().map(|(at, _)| at).chain(timers.into_iter().flatten()).min()
     }
 
@@ -249,17 +266,26 @@ impl Gossip {
         let ends = [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| charter.accepted_of_end(end));
         self.endpoint_keys = ends.map(|it| (it.unverified().node, it.unverified().keys.signing)).collect();
         self.neighbours.retain(|&peer, _| charter.is_neighbour(peer));
-        for &peer in &charter.neighbours {
+        for (place, &peer) in charter.neighbours.iter().enumerate() {
             let neighbour = self.neighbours.entry(peer).or_default();
+            neighbour.ip = charter.addresses.get(place).map(|address| address.ip().to_canonical());
             neighbour.set_keys(charter.keys(peer).copied());
             neighbour.tries = neighbour.tries.max((!self.node.is_relay() && !neighbour.was_called()).into());
         }
     }
 
+    /// Whether a log that goes so far has a later change, which this node would take.
+    fn lacks(&self, position: Position) -> bool {
+        position.serial > self.serial && position.extends(self.log.position())
+    }
+
+    fn asks_at_start(&self) -> bool {
+        self.node.is_relay() && self.neighbours.len() <= GREETINGS
+    }
+
     fn awaited(&self) -> Vec<(NodeId, Awaited)> {
-        let is_ahead = |has: &Summary| has.log.serial > self.serial && has.log.extends(self.log.position());
         let state = |neighbour: &Neighbour| match &neighbour.has {
-            Some(has) => is_ahead(has).then_some(Awaited::Ahead),
+            Some(has) => self.lacks(has.log).then_some(Awaited::Ahead),
             None => Some(if neighbour.was_called() { Awaited::Silent } else { Awaited::Uncalled }),
         };
         self.neighbours.iter().filter_map(|(&peer, neighbour)| Some((peer, state(neighbour)?))).collect()
@@ -268,11 +294,12 @@ impl Gossip {
     fn inquire(&mut self, now: Instant) {
         let Some(mut inquiry) = self.inquiry.take() else { return };
         let awaited = self.awaited();
+        inquiry.proven.take_if(|proven| proven.serial <= self.serial);
         if inquiry.step_at <= now {
             inquiry.step(now, &awaited);
             for (peer, state) in &awaited {
                 let neighbour = self.neighbours.get_mut(peer).expect("only neighbours are awaited");
-                neighbour.tries = neighbour.tries.max(1);
+                neighbour.call();
                 neighbour.called_at.take_if(|_| *state == Awaited::Silent);
             }
         }
@@ -303,7 +330,7 @@ impl Gossip {
             && let Some(neighbour) = self.neighbours.get_mut(caller)
             && self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_promise())
         {
-            neighbour.tries = neighbour.tries.max(1);
+            neighbour.call();
             self.actions.push_back(Action::Send(Call::Accepted(number), Message::WillCall.encode()));
             return true;
         }
@@ -312,21 +339,22 @@ impl Gossip {
         {
             return true;
         }
+        if let Some(Message::Hello { wants_proof }) = message {
+            return self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_hello(wants_proof));
+        }
         if let Some(Message::Ask { caller, has }) = &message {
             let needs_udp = self.callers.open.get(&number).is_some_and(|caller| caller.needs_udp);
             // A call that was asked for takes the place of one of this node's own.
-            if self.neighbours.contains_key(caller)
-                && self.call_back.handle_call(now, needs_udp)
-                && self.rota_turns >= GREETINGS
-            {
-                self.rota_at += ROTA_GAP;
+            if self.neighbours.contains_key(caller) && self.call_back.handle_call(now, needs_udp) {
+                self.rota.at = (self.rota.at + ROTA_GAP).min(now + 2 * ROTA_GAP);
             }
             if let Some(neighbour) = self.neighbours.get_mut(caller).filter(|neighbour| neighbour.tries == 0) {
                 neighbour.tries = news(&self.log, &self.roll, has).next().is_some().into();
             }
             let hears_more = self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_question());
-            let answer = Message::Has { has: self.summary(), hears_more };
-            self.actions.push_back(Action::Send(Call::Accepted(number), answer.encode()));
+            let mut answer = self.welcome(number, *caller, has.log).map(|it| it.encode()).unwrap_or_default();
+            answer.extend(Message::Has { has: self.summary(), hears_more }.encode());
+            self.actions.push_back(Action::Send(Call::Accepted(number), answer));
             return hears_more;
         }
         match (message.map_or(Ok(false), |message| self.take(message)), self.callers.open.get_mut(&number)) {
@@ -337,6 +365,29 @@ impl Gossip {
             (Ok(false), Some(caller)) => caller.note_waste(bytes),
             _ => false,
         }
+    }
+
+    /// The answer to a `Hello`, if one is due. The caller says that it is `name`, and that its log goes to `position`.
+    fn welcome(&mut self, number: u64, name: NodeId, position: Position) -> Option<Message> {
+        let (caller, own) = (self.callers.open.get_mut(&number)?, self.log.position());
+        let is_wanted = caller.hello.take()? && own.extends(position) && !name.is_relay();
+        let proof = self.neighbours.get_mut(&name).filter(|_| is_wanted).and_then(|neighbour| {
+            // Its stream waits for the log, so calls in vain during its absence no longer space the next.
+            neighbour.vain_calls = neighbour.vain_calls.min(1);
+            let last = self.log.blocks_after(Position { blocks: own.blocks - 1, ..own }).next();
+            last.filter(|_| neighbour.ip == Some(caller.source.to_canonical()))
+        });
+        Some(Message::Welcome { asks_at_start: self.asks_at_start(), proof })
+    }
+
+    /// Returns whether the call goes on.
+    fn take_welcome(&mut self, peer: NodeId, asks_at_start: bool, proof: Option<Signed<Block>>) -> bool {
+        let is_first = self.dials.get_mut(&peer).is_some_and(|it| it.asks_at_start.replace(asks_at_start).is_none());
+        let proof = proof.filter(|block| is_first && self.lacks(block.unverified().position));
+        let Some((block, inquiry)) = proof.zip(self.inquiry.as_mut()) else { return is_first };
+        // One that has been shown before must not start the wait again.
+        inquiry.proven.is_some_and(|proven| !block.unverified().position.extends(proven))
+            || block.verify(&self.root).map(|block| inquiry.handle_block(block.position)).is_ok()
     }
 
     /// Returns whether it was asked for.
@@ -350,8 +401,9 @@ impl Gossip {
         let is_news = match (message, &mut self.roll) {
             (Message::Block(block), _) => {
                 let is_news = self.log.accept(block, &self.root)?;
-                let is_later = is_news && self.log.position().serial > self.serial;
-                self.inquiry.iter_mut().filter(|_| is_later).for_each(Inquiry::handle_block);
+                let position = self.log.position();
+                let is_later = is_news && position.serial > self.serial;
+                self.inquiry.iter_mut().filter(|_| is_later).for_each(|inquiry| inquiry.handle_block(position));
                 is_news
             }
             (Message::Reply(id, reply), Some(roll)) if id == roll.id() => roll.accept(reply)?,
@@ -405,12 +457,6 @@ impl Gossip {
         self.neighbours.values_mut().for_each(|neighbour| neighbour.tries = TRIES);
     }
 
-    /// A relay that has nothing to give goes round once, to let its neighbours know.
-    fn rota_due_at(&self) -> Option<Instant> {
-        let turns = if self.log.bytes() > 0 || !self.node.is_relay() { 0 } else { self.rota_turns };
-        (turns < self.neighbours.len()).then_some(self.rota_at)
-    }
-
     /// The neighbour that has waited the longest.
     fn next_dial(&self) -> Option<(Instant, NodeId)> {
         let paced_at = Instant::START + self.paced_until.since_start().saturating_sub(DIAL_BURST * DIAL_GAP);
@@ -435,13 +481,22 @@ impl Gossip {
         let guess = neighbour.has.clone().filter(|has| neighbour.vain_calls > 0 && is_worth(has));
         (neighbour.tries, neighbour.vain_calls) = (neighbour.tries - 1, neighbour.vain_calls.saturating_add(1));
         neighbour.awaited_since.get_or_insert(now);
+        neighbour.rests = 0;
         let awaits_promise = !self.node.is_relay() && self.call_back.is_wanted(now);
-        let dial =
-            Dial { reader: Reader::default(), began_at: now, deadline: now + PATIENCE, answer: None, awaits_promise };
+        let dial = Dial {
+            reader: Reader::default(),
+            began_at: now,
+            deadline: now + PATIENCE,
+            answer: None,
+            awaits_promise,
+            asks_at_start: None,
+        };
         self.dials.insert(peer, dial);
         self.actions.push_back(Action::Dial(peer));
         let mut opening = guess.map(|has| self.batch(now, peer, &has, 1)).unwrap_or_default();
         awaits_promise.then(|| opening.extend(Message::CallBack(self.node).encode()));
+        let wants_proof = self.inquiry.as_ref().is_some_and(|inquiry| inquiry.proven.is_none());
+        opening.extend(Message::Hello { wants_proof }.encode());
         self.ask(peer, opening);
     }
 
@@ -457,7 +512,13 @@ impl Gossip {
         }
         has.replies = has.replies.iter().copied().take(ROLL_NAMES_MAX / 8).collect();
         (neighbour.has, neighbour.awaited_since, dial.deadline) = (Some(has.clone()), None, now + PATIENCE);
+        neighbour.has_answered = true;
         if news(&self.log, &self.roll, &has).next().is_none() {
+            // Without a log, this node has nothing that the neighbour could lose.
+            let needs_no_call = dial.asks_at_start == Some(true) || self.log.bytes() == 0;
+            if self.node.is_relay() && has.log == self.log.position() && needs_no_call {
+                neighbour.rests = RESTS;
+            }
             (neighbour.tries, neighbour.vain_calls) = (0, 0);
             return false;
         }

@@ -2,7 +2,7 @@
 //!
 //! A node with stale keys has no links, so none of this uses them. All that it carries is signed, and goes over plain
 //! calls that anybody can make. A caller only gives, and only to the address in its charter. A callee only says how far
-//! it has got.
+//! it has got, and proves that only to such an address.
 
 mod call_back;
 mod callers;
@@ -12,6 +12,7 @@ mod message;
 mod neighbour;
 mod roll;
 mod roll_call;
+mod rota;
 pub mod tuning;
 
 pub use gossip::{Action, Call, Gossip};

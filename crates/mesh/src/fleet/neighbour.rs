@@ -1,5 +1,7 @@
 //! When one neighbour is called, and how much it may be sent.
 
+use std::net::IpAddr;
+
 use scree_base::{Instant, PublicKeys};
 
 use super::Summary;
@@ -9,6 +11,10 @@ use super::tuning::{ANSWER_TIME, CALL_GAP, DOUBLINGS_MAX, FREE_COPIES};
 pub(super) struct Neighbour {
     /// How many more calls it gets, unless one finds that it lacks nothing.
     pub tries: u8,
+    /// How many of its turns in the [rota](super::rota) it sits out.
+    pub rests: usize,
+    /// Of its address in the charter, in canonical form.
+    pub ip: Option<IpAddr>,
     /// Calls since one last found that, or saw it take something.
     pub vain_calls: u32,
     /// When its last call ended.
@@ -17,6 +23,8 @@ pub(super) struct Neighbour {
     pub awaited_since: Option<Instant>,
     /// By its last answer.
     pub has: Option<Summary>,
+    /// Since this node last [greeted](super::Gossip::greet) its neighbours.
+    pub has_answered: bool,
     pub log_debt: Debt,
     pub roll_debt: Debt,
     keys: Option<PublicKeys>,
@@ -36,6 +44,11 @@ impl Neighbour {
         if std::mem::replace(&mut self.volume, volume) != volume {
             self.log_debt = Debt::default();
         }
+    }
+
+    /// Gives it at least one more call.
+    pub fn call(&mut self) {
+        self.tries = self.tries.max(1);
     }
 
     pub fn was_called(&self) -> bool {

@@ -30,8 +30,11 @@ pub const DOUBLINGS_MAX: u32 = 4;
 pub const TRIES: u8 = 4;
 /// With no news, one neighbour after another gets a call at this pace.
 pub const ROTA_GAP: Duration = Duration::from_secs(2);
-/// So many get theirs right at the start.
-pub const GREETINGS: usize = 8;
+/// A relay that has all that this one has, and would ask after a restart, sits out so many of its turns. The call that
+/// follows is for what no protocol foresees, such as an answer that was forged on the line.
+pub const RESTS: usize = 30;
+/// So many get a call right at a relay's start. One that has no more keeps calling each until it has answered.
+pub const GREETINGS: usize = 64;
 
 /// A neighbour can have the log, and each roll call with its heartbeats, so many times at full speed.
 pub const FREE_COPIES: usize = 3;
@@ -57,6 +60,6 @@ pub const UNANSWERED_TIME_MAX: Duration = Duration::from_secs(10);
 /// An endpoint that starts waits so long for each neighbour's answer, and calls again at each step.
 pub const SILENCE_WAIT: Duration = Duration::from_secs(3);
 pub const INQUIRY_STEP: Duration = Duration::from_millis(100);
-/// And so long for one that says that it has more of the log. Only its own call can bring that, like one that it has
-/// promised.
+/// And so long for one that says that it has more of the log, once any has proved that there is more. Only its own call
+/// can bring that, like one that it has promised.
 pub const LOG_WAIT: Duration = CALL_BACK_TIME_MAX;

@@ -8,7 +8,9 @@ use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{NodeId, Position, Topology, encode};
-use scree_mesh::fleet::tuning::{CALLERS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, SILENCE_WAIT};
+use scree_mesh::fleet::tuning::{
+    CALLERS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, RESTS, ROTA_GAP, SILENCE_WAIT,
+};
 use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, Report, RollCall, Summary};
 use world::{Lie, World};
 
@@ -91,9 +93,9 @@ fn an_idle_relay_makes_a_call_every_two_seconds_whatever_its_neighbours_say() {
     let mut world = besieged(topology, 3, &LIES);
     world.rekey(relays(403));
     world.run(200);
-    let before = world.dials;
+    world.dials.clear();
     world.run(100);
-    assert!(world.dials - before <= 50 * world.honest().count(), "{} calls", world.dials - before);
+    assert!(world.dials.values().sum::<usize>() <= 50 * world.honest().count(), "{:?}", world.dials);
 }
 
 #[test]
@@ -298,7 +300,97 @@ fn it_waits_a_round_trip_if_all_answer_and_a_bounded_time_for_a_change_that_neve
     world.restart_on_empty_disk(NodeId::RECEIVER);
     assert!(world.run_until(1, is_informed) < Duration::from_millis(150));
 
-    world.corrupt.insert(R0, Lie::Ahead);
+    for lie in [Lie::Ahead, Lie::Forges] {
+        world.corrupt.insert(R0, lie);
+        world.restart_on_empty_disk(NodeId::RECEIVER);
+        let waited = world.run_until(4, is_informed);
+        assert!((SILENCE_WAIT..SILENCE_WAIT + Duration::from_millis(150)).contains(&waited), "{waited:?}");
+    }
+}
+
+#[test]
+fn liars_hold_an_endpoint_no_longer_than_silence_once_it_has_the_true_change() {
+    let mut world = restored_receiver_among(Lie::Ahead);
     world.restart_on_empty_disk(NodeId::RECEIVER);
-    assert!(world.run_until(LOG_WAIT.as_secs() + 1, is_informed) >= LOG_WAIT);
+    world.run_until(2, |world| world.has_log(NodeId::RECEIVER));
+    world.run_until(4, is_informed);
+}
+
+/// Nobody can call the receiver, so only a proof can make it wait longer than for silence.
+#[test]
+fn a_change_is_proved_to_an_endpoints_own_address_and_to_no_other() {
+    for (source, wait) in [([127, 0, 0, 1], LOG_WAIT), ([192, 0, 2, 1], SILENCE_WAIT)] {
+        let mut world = restored_receiver_among(Lie::HasNothing);
+        (world.unreachable, world.source) = (Some(NodeId::RECEIVER), source.into());
+        world.restart_on_empty_disk(NodeId::RECEIVER);
+        assert_eq!(world.run_until(30, is_informed).as_secs(), wait.as_secs());
+    }
+}
+
+#[test]
+fn a_neighbour_that_cannot_prove_its_change_still_brings_it_in_time_unless_it_has_just_called_in_vain() {
+    let mut world = restored_receiver_among(Lie::HasNothing);
+    world.is_old = true;
+    world.restart_on_empty_disk(NodeId::RECEIVER);
+    world.run_until(4, is_informed);
+    assert!(world.has_log(NodeId::RECEIVER));
+}
+
+/// Each of 12 relays has a link to every other, and all have had a change for a while.
+fn settled_clique(is_old: bool) -> World {
+    let mut links = Vec::from_iter(relays(12).tuple_combinations());
+    links.extend([(NodeId::SENDER, NodeId::relay(11)), (NodeId::relay(11), NodeId::RECEIVER)]);
+    let mut world = World::new(Topology { relays: 12, links });
+    world.is_old = is_old;
+    world.rekey([R0]);
+    world.run(60);
+    world
+}
+
+#[test]
+fn relays_that_agree_seldom_call_each_other_but_keep_watching_those_of_an_earlier_version() {
+    let round = 11 * ROTA_GAP * (RESTS as u32 + 1);
+    for (is_old, calls) in [(false, 11), (true, 11 * (RESTS + 1))] {
+        let mut world = settled_clique(is_old);
+        world.dials.clear();
+        world.run(round.as_secs());
+        assert_eq!(world.dials[&R0], calls);
+    }
+}
+
+/// Its one honest neighbour has it rest, and cannot be reached at first. A round of either takes 22 s.
+#[test]
+fn a_relay_that_is_rolled_back_among_liars_catches_up_within_a_round_of_the_end_of_an_outage() {
+    for outage_s in (0..100).step_by(7) {
+        let mut world = settled_clique(false);
+        world.corrupt = relays(11).skip(1).map(|liar| (liar, Lie::Agrees)).collect();
+        world.cut = Some([R0, NodeId::relay(11)]);
+        world.restart_on_empty_disk(R0);
+        world.run(outage_s);
+        world.cut = None;
+        world.run_until(19, |world| world.has_log(R0));
+    }
+}
+
+#[test]
+fn a_relay_that_has_missed_a_change_among_liars_gets_it_within_a_round_of_the_end_of_the_outage() {
+    for outage_s in (60..200).step_by(13) {
+        let mut world = settled_clique(false);
+        world.corrupt = relays(11).skip(1).map(|liar| (liar, Lie::Agrees)).collect();
+        world.cut = Some([R0, NodeId::relay(11)]);
+        world.rekey([NodeId::relay(1)]);
+        world.run(outage_s);
+        world.cut = None;
+        world.run_until(27, |world| world.has_log(R0));
+    }
+}
+
+#[test]
+fn a_relay_that_is_resumed_from_a_snapshot_catches_up_once_it_greets() {
+    let (mut world, mut earlier) = (settled_clique(false), settled_clique(false));
+    world.rekey([NodeId::relay(1)]);
+    world.run(30);
+    std::mem::swap(&mut world.nodes[R0.index()], &mut earlier.nodes[R0.index()]);
+    world.nodes[R0.index()].greet();
+    world.run_until(2, |world| world.has_log(R0));
 }
