@@ -92,4 +92,7 @@ pub struct Transmit {
     pub is_bulk: bool,
     /// The size of the new, verified data that it confirms. Nothing else tells the transport the stream from junk.
     pub taken_bytes: u32,
+    /// How many frames an honest neighbour may send on this connection because of it. The transport allows few others
+    /// on a link that is not in use.
+    pub invited_frames: u8,
 }

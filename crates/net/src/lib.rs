@@ -5,6 +5,7 @@
 //! both, which sockets are kept.
 
 mod frame;
+pub mod listen;
 mod peer;
 pub mod quic;
 mod runtime;

@@ -1,7 +1,7 @@
 //! Event loops that talk over real sockets.
 
 use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, IoSlice, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -156,6 +156,32 @@ fn a_hail_of_tiny_frames_arrives_whole_and_over_several_turns() {
     assert!(answers.recv_timeout(PATIENCE).unwrap() <= FRAMES / 2);
 }
 
+#[test]
+fn a_caller_that_floods_an_unused_link_is_not_heard_until_a_packet_names_it_and_then_has_lost_nothing() {
+    for transport in [TransportKind::Tcp, TransportKind::Quic] {
+        let star = Star::new(3);
+        let start = |node| Node::start_dual(&star, star.identity(node), Some(transport), |tcp| tcp);
+        let [hub, pest, other] = [HUB, SPOKE, NodeId::relay(2)].map(start);
+        for spoke in [&pest, &other] {
+            spoke.output(Output::Dial(HUB));
+            assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(_)]));
+        }
+        let hail = Output::Send(Connection::dialled(HUB), Transmit { head: "x".into(), ..Transmit::default() });
+        let began = std::time::Instant::now();
+        pest.handle.call(move |puppet, _| puppet.outputs.extend(std::iter::repeat_n(hail, 150)));
+        (0..150).for_each(|_| _ = hub.next_frame(None));
+        // The second answer comes after the end of the turn that has brought those.
+        assert!(hub.has_sent_all() && hub.has_sent_all());
+        pest.send(HUB, "late".into());
+        std::thread::sleep(KERNEL_DELIVERY);
+        other.send(HUB, "honest".into());
+        let (first, is_in_time) = (hub.next_frame(None).1, began.elapsed() < Duration::from_secs(4));
+        assert!(first == "honest" || !is_in_time, "over {transport:?}");
+        hub.output(Output::Keep(hub.latest(SPOKE)));
+        assert_eq!(BTreeSet::from([first, hub.next_frame(None).1]), ["honest", "late"].map(Bytes::from).into());
+    }
+}
+
 /// TLS allows 32 in a row, and any byte of a frame starts its count again.
 #[test]
 fn a_neighbour_that_keeps_changing_its_key_is_cut_off() {
@@ -277,6 +303,8 @@ fn kept_neighbours_that_read_slowly_are_not_cut_off_for_what_they_were_sent() {
     }
     while !hub.has_sent_all() {}
     for (spoke, resume) in stalled {
+        let invitation = Transmit { invited_frames: frames.len().try_into().unwrap(), ..whole("more".into()) };
+        spoke.output(Output::Send(Connection::dialled(HUB), invitation));
         drop(resume);
         frames.iter().for_each(|_| _ = spoke.next_frame(Some(Connection::dialled(HUB))));
     }

@@ -211,9 +211,8 @@ fn explain(error: &toml::de::Error, text: &str) -> anyhow::Error {
     }
 }
 
-/// The standard library sets `SO_REUSEADDR`, so a restarted node gets its ports back at once.
 pub fn bind(address: SocketAddr, callers: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).with_context(|| format!("cannot listen for {callers} on {address}"))
+    scree_net::listen::tcp(address).with_context(|| format!("cannot listen for {callers} on {address}"))
 }
 
 #[cfg(test)]

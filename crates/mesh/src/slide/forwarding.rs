@@ -11,8 +11,8 @@ use super::{Rank, Slide, Upstream};
 use crate::Connection;
 use crate::account::Discard;
 use crate::limits::{
-    BUFFER_BYTES_MAX, FLOOD_LINKS_MAX, FLOODS_HELD_MAX, LINK_BUFFER_BYTES_MAX, ORIGIN_TRANSITS_MAX, TRANSITS_MAX,
-    buffer_stretch,
+    BUFFER_BYTES_MAX, FLOOD_LINKS_MAX, FLOODS_HELD_MAX, LINK_BUFFER_BYTES_MAX, ORIGIN_TRANSITS_MAX, PING_GAP_MIN,
+    TRANSITS_MAX, buffer_stretch,
 };
 use crate::link_tuning::*;
 use crate::trace::{self, Decision, NextHopChoice};
@@ -135,7 +135,7 @@ impl Slide {
         let Some(planned) = next_hops.first() else { return self.release(packet) };
         self.slide(now, packet, planned.to);
         // Spare next hops are kept ready, so that their state is known before it is needed.
-        let interval = Duration::from(forwarding_graph.rtt).mul_f64(PING_RTTS);
+        let interval = Duration::from(forwarding_graph.rtt).mul_f64(PING_RTTS).max(PING_GAP_MIN);
         next_hops.iter().for_each(|next_hop| self.links.poke(now, next_hop.to, interval));
     }
 

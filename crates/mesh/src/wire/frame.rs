@@ -6,6 +6,7 @@ use scree_base::{Incarnation, Signed};
 
 use super::{Answer, Beacon, Extent, Micros, Misbehavior, Packet, PacketId, Report, RoundId, Share};
 use crate::Transmit;
+use crate::limits::FRAMES_PER_PACKET;
 use crate::statement::Custody;
 
 /// How many variants [`Frame`] has.
@@ -99,21 +100,25 @@ impl Frame {
         // Whoever keeps the frame counts only its length, so it gets no more room than that.
         let mut head = Vec::with_capacity(borsh::object_length(self).expect("nothing is written"));
         self.serialize(&mut head).expect("writing to memory cannot fail");
-        let head = Bytes::from(head);
+        let bare = Transmit { head: head.into(), invited_frames: self.invited_frames(), ..Transmit::default() };
         match self {
-            Frame::Offer { packet, .. } | Frame::Flood(packet) => Transmit {
-                head,
-                body: packet.body.clone(),
-                payload_bytes: packet.header.unverified().payload_bytes,
-                ..Transmit::default()
-            },
-            Frame::Share { share: Share::Chunk(chunk), .. } => Transmit {
-                head,
-                body: chunk.body.clone(),
-                payload_bytes: chunk.header.unverified().payload_bytes,
-                ..Transmit::default()
-            },
-            _ => Transmit { head, ..Transmit::default() },
+            Frame::Offer { packet, .. } | Frame::Flood(packet) => {
+                Transmit { body: packet.body.clone(), payload_bytes: packet.header.unverified().payload_bytes, ..bare }
+            }
+            Frame::Share { share: Share::Chunk(chunk), .. } => {
+                Transmit { body: chunk.body.clone(), payload_bytes: chunk.header.unverified().payload_bytes, ..bare }
+            }
+            _ => bare,
+        }
+    }
+
+    /// In a round an honest neighbour can bring copies at any pace, so each `Has` invites the next.
+    fn invited_frames(&self) -> u8 {
+        match self {
+            Frame::Offer { .. } | Frame::Flood(_) => FRAMES_PER_PACKET,
+            Frame::Ping(_) | Frame::Heartbeat | Frame::Answer { .. } | Frame::Share { .. } => 1,
+            Frame::Has { has, .. } => has.is_some().into(),
+            _ => 0,
         }
     }
 }

@@ -4,6 +4,7 @@ pub mod address;
 pub mod bodies;
 pub mod buffer_budget;
 pub mod cookie;
+pub mod frame_budget;
 pub mod identity;
 pub mod peers;
 pub mod preamble;

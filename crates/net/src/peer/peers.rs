@@ -15,7 +15,9 @@ use scree_mesh::limits::KEEP_TIME;
 use scree_mesh::{Connection, Input, Side};
 
 use crate::peer::cookie::Voucher;
+use crate::peer::frame_budget::SHED_TIME;
 use crate::peer::sockets::{CALLS_MAX, Class, HANDSHAKE_GAP, Peer, Purpose, Socket};
+use crate::peer::warnings::Warnings;
 use crate::{Cookie, SocketId, System, TransportKind};
 
 /// Keeps a relay's memory apart from its degree. Each of them may have a dialled connection, and calls beside it.
@@ -45,12 +47,19 @@ pub struct Peers {
     connections: BTreeMap<Socket, Connection>,
     next_number: u32,
     sweep_at: Instant,
+    /// Of the link that was kept last.
+    kept_until: Instant,
     /// While any name is guarded, every call that is not vouched for is inquired about. It is heard meanwhile.
     wary_until: Option<Instant>,
     unwanted: Vec<Socket>,
     /// By when each may be made.
     inquiries: BTreeSet<(Instant, NodeId)>,
     inputs: VecDeque<Input>,
+    /// Connections whose frames have yet to be set against their budgets.
+    unsettled: BTreeSet<Socket>,
+    /// Calls that are not read, and until when.
+    shed: BTreeMap<Socket, Instant>,
+    warnings: Warnings,
 }
 
 impl Peers {
@@ -69,10 +78,14 @@ impl Peers {
             connections,
             next_number,
             sweep_at,
+            kept_until: sweep_at,
             wary_until,
             unwanted,
             inquiries,
             inputs,
+            unsettled: BTreeSet::new(),
+            shed: BTreeMap::new(),
+            warnings: Warnings::new(),
         }
     }
 
@@ -97,7 +110,7 @@ impl Peers {
     pub(crate) fn next_at(&self) -> Option<Instant> {
         let has_work = !self.inputs.is_empty() || !self.unwanted.is_empty();
         let timers = [(!self.attempts.is_empty()).then_some(self.sweep_at), self.inquiries.first().map(|&(at, _)| at)];
-        has_work.then(|| self.system.now()).or(timers.into_iter().flatten().min())
+        has_work.then(|| self.system.now()).or(timers.into_iter().flatten().chain(self.shed.values().copied()).min())
     }
 
     /// Ends the attempts that have taken too long.
@@ -132,6 +145,47 @@ impl Peers {
             .iter_mut()
             .filter(|open| open.side == connection.side)
             .for_each(|open| (open.kept_until, open.was_kept) = (until, true));
+        self.kept_until = until;
+        self.shed.retain(|socket, _| self.connections[socket].peer != connection.peer);
+    }
+
+    /// For each frame that is sent.
+    pub(crate) fn invite(&mut self, Connection { peer, side }: Connection, frames: u8) {
+        self.peers.get_mut(&peer).and_then(|peer| peer.budget(side)).into_iter().for_each(|it| it.invite(frames));
+    }
+
+    /// Holds connections to their [budgets](super::frame_budget), once the machine has answered their frames.
+    ///
+    /// Any connection that is in use excuses all in that name, since a thief who delivers each packet first leaves the
+    /// true neighbour only copies to bring. A caller that has overdrawn is shed, as a close would only buy it a handshake.
+    /// Our own dial is just closed, and made again when it is needed.
+    pub(crate) fn settle(&mut self, now: Instant) {
+        self.shed.retain(|_, until| now < *until);
+        while let Some(socket) = self.unsettled.pop_first() {
+            let Connection { peer: node, side } = self.connections[&socket];
+            let peer = self.peer(now, node);
+            let is_excused = now < peer.kept_until;
+            let budget = peer.budget(side).expect("it is open");
+            if budget.settle(now) || is_excused {
+                continue;
+            }
+            if side == Side::Dialled {
+                self.close(socket);
+            } else {
+                budget.shed_until = Some(now + SHED_TIME);
+                self.shed.insert(socket, now + SHED_TIME);
+            }
+            self.warnings.warn(format_args!("shed {node}: it sends too many frames on a link that is not in use"));
+        }
+    }
+
+    /// Those that the transport is not to read, nor to wake for.
+    pub(crate) fn shed(&self, transport: TransportKind) -> impl Iterator<Item = SocketId> {
+        self.shed.keys().filter(move |socket| socket.0 == transport).map(|&(_, id)| id)
+    }
+
+    pub(crate) fn is_any_kept(&self, now: Instant) -> bool {
+        now < self.kept_until
     }
 
     /// A call does not share in what its name has earned.
@@ -163,6 +217,9 @@ impl Peers {
     /// its first try. Calls that the neighbour has vouched for have a share to themselves.
     pub(crate) fn admit_call(&mut self, now: Instant, node: NodeId, transport: TransportKind, cookie: Cookie) -> bool {
         let peer = self.peer(now, node);
+        if peer.is_shed(now, cookie) {
+            return false;
+        }
         let (is_vouched, is_contested) = (peer.is_vouched(cookie), peer.rivals(cookie).next().is_some());
         let (is_hasty, is_guarded) = (peer.note_call(now, cookie), Some(now) < peer.guarded_until);
         let is_admitted = (is_vouched || !is_guarded) && peer.allowance(transport, is_vouched).is_due(now);
@@ -250,14 +307,20 @@ impl Peers {
 
     /// They are dropped unless the socket is a connection.
     pub(crate) fn handle_frames(&mut self, socket: Socket, frames: Vec<Bytes>) {
-        if let Some(&connection) = self.connections.get(&socket) {
-            self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(connection, frame)));
+        let Some(&connection) = self.connections.get(&socket).filter(|_| !frames.is_empty()) else { return };
+        let relay = self.peers.get_mut(&connection.peer).filter(|_| connection.peer.is_relay());
+        if let Some(budget) = relay.and_then(|peer| peer.budget(connection.side)) {
+            budget.frames = budget.frames.saturating_add(frames.len() as u32);
+            self.unsettled.insert(socket);
         }
+        self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(connection, frame)));
     }
 
     /// For a socket that its transport has closed.
     pub(crate) fn forget(&mut self, socket: Socket) {
         self.unwanted.retain(|&unwanted| unwanted != socket);
+        self.unsettled.remove(&socket);
+        self.shed.remove(&socket);
         let lost = self.connections.remove(&socket);
         if let Some(node) = self.attempts.remove(&socket).or(lost.map(|lost| lost.peer)) {
             self.peers.entry(node).and_modify(|peer| peer.forget(socket));
@@ -434,6 +497,70 @@ mod tests {
         peers.handle_voucher(due, NEIGHBOUR, own.voucher());
         assert_eq!(Vec::from_iter(peers.connections.keys()), [&(Tcp, SocketId(1))]);
         assert!(!peers.admit_call(due, NEIGHBOUR, Tcp, thief));
+    }
+
+    /// A relay, and a clock that goes by in steps of a millisecond.
+    struct Victim(Peers, Instant);
+
+    impl Victim {
+        fn new() -> Victim {
+            Victim(Peers::new(NodeId::relay(600)), Instant::now())
+        }
+
+        fn open(&mut self, number: usize, purpose: Purpose) -> Connection {
+            self.0.begin(self.1, NEIGHBOUR, (Tcp, SocketId(number)), purpose);
+            self.0.adopt(self.1, (Tcp, SocketId(number)));
+            self.0.connections[&(Tcp, SocketId(number))]
+        }
+
+        /// Returns which sockets are shed.
+        fn hear(&mut self, number: usize, frames: usize, after_ms: u64) -> Vec<usize> {
+            self.1 += Duration::from_millis(after_ms);
+            self.0.handle_frames((Tcp, SocketId(number)), vec![Bytes::new(); frames]);
+            self.0.settle(self.1);
+            self.0.shed(Tcp).map(|id| id.0).collect()
+        }
+    }
+
+    #[test]
+    fn a_thief_that_floods_is_shed_and_its_neighbour_is_heard_at_the_pace_of_pings() {
+        let (mut victim, [own, thief]) = (Victim::new(), [(); 2].map(|()| Cookie::draw()));
+        victim.open(0, Purpose::Call(own));
+        victim.open(1, Purpose::Call(thief));
+        assert_eq!(victim.hear(1, 200, 0), [1]);
+        assert_eq!([thief, own].map(|cookie| victim.0.admit_call(victim.1, NEIGHBOUR, Tcp, cookie)), [false, true]);
+        for step in 1..2000 {
+            assert_eq!(victim.hear(0, 1, 8), &[1][..usize::from(step < 500)]);
+        }
+    }
+
+    #[test]
+    fn calling_anew_does_not_refill_a_budget() {
+        let (mut victim, call) = (Victim::new(), Purpose::Call(Cookie::draw()));
+        let shed = [0, 1].map(|number| {
+            victim.open(number, call);
+            victim.hear(number, 100, 1)
+        });
+        assert_eq!(shed, [vec![], vec![1]]);
+    }
+
+    #[test]
+    fn a_link_in_use_is_not_shed_whichever_connection_brings_its_packets() {
+        let mut victim = Victim::new();
+        let [_, thief] = [0, 1].map(|number| victim.open(number, Purpose::Call(Cookie::draw())));
+        assert_eq!(victim.hear(0, 10_000, 0), [0]);
+        victim.0.keep(victim.1, thief);
+        assert_eq!(victim.hear(0, 10_000, 2999), []);
+    }
+
+    #[test]
+    fn a_dialled_connection_takes_what_was_invited_however_late_and_is_closed_for_more() {
+        let mut victim = Victim::new();
+        let dialled = victim.open(0, Purpose::Dial);
+        (0..100).for_each(|_| victim.0.invite(dialled, 16));
+        let is_open =
+            [1600, 100].map(|frames| victim.hear(0, frames, 60_000).is_empty() && victim.0.is_connected(NEIGHBOUR));
+        assert_eq!(is_open, [true, false]);
     }
 
     #[test]

@@ -11,6 +11,7 @@ use scree_mesh::Side;
 use scree_mesh::limits::DIAL_PRECEDENCE;
 
 use crate::peer::cookie::Voucher;
+use crate::peer::frame_budget::FrameBudget;
 use crate::{Cookie, SocketId};
 
 /// Of each [`Class`]. At ten dials a second, enough for the two round trips of a handshake over a 300 ms link.
@@ -34,6 +35,8 @@ const GAPS_MAX: u32 = 80;
 const HANDSHAKE_BURST: u32 = 2 * ATTEMPTS_MAX as u32;
 /// A neighbour that has restarted need not wait for an inquiry to end its old call.
 pub(crate) const CALLS_MAX: usize = 2;
+/// One for each connection that a neighbour can have, and one that has ended.
+const BUDGETS_MAX: usize = 1 + CALLS_MAX + 1;
 /// A relay that was corrupt for a while leaves the gang its neighbours' cookies.
 const COOKIE_AGE_MAX: Duration = Duration::from_secs(30);
 /// For this long after a thief was last found out, calls in that name get no handshake unless they are vouched for.
@@ -77,6 +80,8 @@ pub(crate) struct Peer {
     pub connections: Vec<Open>,
     /// Oldest first.
     pub attempts: Vec<Attempt>,
+    /// A thief's calls have another cookie, and so another budget. Oldest first.
+    budgets: Vec<(Purpose, FrameBudget)>,
     /// Ours, and when it was drawn.
     cookie: (Cookie, Instant),
     /// The neighbour's.
@@ -124,6 +129,7 @@ impl Peer {
             guarded_until: None,
             connections: Vec::new(),
             attempts: Vec::new(),
+            budgets: Vec::new(),
             cookie: (Cookie::draw(), now),
             voucher: None,
             last_call: None,
@@ -137,6 +143,25 @@ impl Peer {
 
     pub fn connection(&self, side: Side) -> Option<&Open> {
         self.connections.iter().find(|open| open.side == side)
+    }
+
+    /// Of an open connection.
+    pub fn budget(&mut self, side: Side) -> Option<&mut FrameBudget> {
+        let purpose = self.connection(side)?.purpose;
+        if self.budgets.iter().all(|(other, _)| *other != purpose) {
+            let has_ended = |(other, _): &(Purpose, _)| self.connections.iter().all(|open| open.purpose != *other);
+            if let Some(oldest) = self.budgets.iter().position(has_ended).filter(|_| self.budgets.len() >= BUDGETS_MAX)
+            {
+                self.budgets.remove(oldest);
+            }
+            self.budgets.push((purpose, FrameBudget::new(purpose)));
+        }
+        self.budgets.iter_mut().find(|(other, _)| *other == purpose).map(|(_, budget)| budget)
+    }
+
+    pub fn is_shed(&self, now: Instant, cookie: Cookie) -> bool {
+        let is_shed = |(purpose, it): &(_, FrameBudget)| *purpose == Purpose::Call(cookie) && Some(now) < it.shed_until;
+        now >= self.kept_until && self.budgets.iter().any(is_shed)
     }
 
     /// It stays the same for as long as the connection that was dialled with it.

@@ -14,11 +14,12 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::io::Errno;
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
+use super::filter;
 use super::mtu::DATAGRAM_BYTES_MIN;
-use crate::Tcp;
 use crate::peer::address::{can_call_from, canonical};
 use crate::peer::warnings::Warnings;
 use crate::tcp::socket::DatagramWatch;
+use crate::{Tcp, listen};
 
 /// As far as TCP's own buffers grow. The system's `rmem_max` and `wmem_max` may allow less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
@@ -51,6 +52,8 @@ pub struct Remote {
     /// Which of this host's addresses it called, if the node listens on all. It takes answers only from that one.
     /// An unspecified one asks for the address that the routes choose, even if the node does not listen on it.
     pub local_ip: Option<IpAddr>,
+    /// Asks for a port of its own for each number, which lasts until it is [closed](Datagrams::close_spare_port).
+    pub spare_port: Option<u64>,
 }
 
 /// The layer below QUIC. It never blocks: the [`crate::Wire`] beside it does the sleeping for both.
@@ -66,6 +69,11 @@ pub trait Datagrams: Send + 'static {
 
     /// For a layer that keeps accounts: this much of what was just sent is client payload, or its parity.
     fn note_payload(&mut self, _bytes: u64) {}
+
+    /// Datagrams from these, and no others, had best be dropped before they wake anybody.
+    fn shed(&mut self, _sources: &[SocketAddr]) {}
+
+    fn close_spare_port(&mut self, _number: u64) {}
 }
 
 pub struct Udp {
@@ -82,6 +90,7 @@ struct Socket {
     udp: UdpSocket,
     state: UdpSocketState,
     address: SocketAddr,
+    spare_port: Option<u64>,
     may_fragment: bool,
     /// Batches for which the kernel had no room, each with its stride.
     backlog: VecDeque<(Remote, Vec<u8>, usize)>,
@@ -90,7 +99,7 @@ struct Socket {
 
 impl From<SocketAddr> for Remote {
     fn from(address: SocketAddr) -> Remote {
-        Remote { address, local_ip: None }
+        Remote { address, local_ip: None, spare_port: None }
     }
 }
 
@@ -136,22 +145,32 @@ impl Udp {
             Some(_) if !to.address.ip().is_loopback() => socket.address.ip() == any,
             _ => can_call_from(socket.address, to.address),
         };
-        if let Some(place) = self.sockets.iter().position(fits) {
+        if let Some(place) = self.sockets.iter().position(|it| it.spare_port == to.spare_port && fits(it)) {
             return Ok(place);
         }
-        self.sockets.push(Socket::bind((any, 0).into(), &self.watch)?);
+        let mut address = if fits(&self.sockets[0]) { self.sockets[0].address } else { (any, 0).into() };
+        address.set_port(0);
+        self.sockets.push(Socket { spare_port: to.spare_port, ..Socket::bind(address, &self.watch)? });
         Ok(self.sockets.len() - 1)
     }
 }
 
 impl Socket {
     fn bind(address: SocketAddr, watch: &DatagramWatch) -> io::Result<Socket> {
-        let udp = UdpSocket::bind(address)?;
+        let udp = listen::udp(address)?;
         let state = UdpSocketState::new((&udp).into())?;
         state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
         state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
         watch.add(&udp)?;
-        Ok(Socket { udp, state, address, may_fragment: false, backlog: VecDeque::new(), backlog_bytes: 0 })
+        Ok(Socket {
+            udp,
+            state,
+            address,
+            spare_port: None,
+            may_fragment: false,
+            backlog: VecDeque::new(),
+            backlog_bytes: 0,
+        })
     }
 
     /// Each of the system's limits that has cut a buffer short, with what it allows.
@@ -258,6 +277,14 @@ impl Datagrams for Option<Udp> {
     fn next_at(&self) -> Option<Instant> {
         self.as_ref()?.next_at()
     }
+
+    fn shed(&mut self, sources: &[SocketAddr]) {
+        self.iter_mut().for_each(|datagrams| datagrams.shed(sources));
+    }
+
+    fn close_spare_port(&mut self, number: u64) {
+        self.iter_mut().for_each(|datagrams| datagrams.close_spare_port(number));
+    }
 }
 
 impl Datagrams for Udp {
@@ -299,7 +326,7 @@ impl Datagrams for Udp {
                     turn_bytes += batch.weight_bytes();
                     match &self.diverted {
                         Some((datagram, has_come)) if batch.bytes == *datagram => has_come.store(true, Relaxed),
-                        _ => deliver(Remote { address: canonical(meta.addr), local_ip }, batch),
+                        _ => deliver(Remote { address: canonical(meta.addr), local_ip, spare_port: None }, batch),
                     }
                 }
             }
@@ -309,12 +336,21 @@ impl Datagrams for Udp {
     fn next_at(&self) -> Option<Instant> {
         self.watch.is_readable.load(Relaxed).then(Instant::now)
     }
+
+    fn close_spare_port(&mut self, number: u64) {
+        self.sockets.retain(|socket| socket.spare_port != Some(number));
+    }
+
+    /// Calls come only to the socket that listens.
+    fn shed(&mut self, sources: &[SocketAddr]) {
+        if let Err(error) = filter::drop_from(&self.sockets[0].udp, sources) {
+            self.warnings.warn(format_args!("cannot filter datagrams: {error}"));
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
-
     use scree_base::{Authority, NodeId, SecretKey, Topology};
 
     use super::*;
@@ -327,7 +363,7 @@ mod tests {
         let charter = Authority::new(key.clone(), topology, |_| key.public()).unwrap().charter(NodeId::SENDER);
         let identity = Identity { charter: charter.verify(&key.public().signing).unwrap(), key, addresses: [].into() };
         let attempt = |_| {
-            let tcp = Tcp::new(TcpListener::bind((ip, 0)).unwrap(), &identity).unwrap();
+            let tcp = Tcp::new(listen::tcp(at(ip, 0).address).unwrap(), &identity).unwrap();
             Some((Udp::beside(&tcp).ok()?, tcp.address().port()))
         };
         (0..100).find_map(attempt).expect("some port is free for both")
@@ -356,6 +392,33 @@ mod tests {
         let mut datagrams = 0;
         udp.receive(|_, batch| datagrams += batch.datagrams().len());
         assert!((1..=BYTES_PER_TURN / DATAGRAM_WEIGHT_BYTES_MIN + SLOTS * 64).contains(&datagrams), "{datagrams}");
+    }
+
+    #[test]
+    fn the_kernel_drops_just_what_comes_from_a_shed_source_until_that_is_lifted() {
+        for (own, ip) in [("127.0.0.1", "127.0.0.1"), ("::", "127.0.0.1"), ("::", "::1")] {
+            let [(mut pest, pest_port), (mut other, other_port), (mut victim, port)] = [ip, ip, own].map(listen);
+            let [from_pest, from_other, to] = [pest_port, other_port, port].map(|port| at(ip, port));
+            let lookalikes = ["127.0.0.2", "::2", "1::1"].map(|ip| at(ip, other_port).address);
+            victim.shed(&[&lookalikes[..], &[from_pest.address]].concat());
+            pest.send(to, Batch { bytes: b"junk", stride: 4 }).unwrap();
+            victim.watch.is_readable.store(true, Relaxed);
+            victim.receive(|from, _| panic!("{from:?} got through"));
+            assert_eq!(pass(&mut other, to, &mut victim).address, from_other.address);
+            victim.shed(&[]);
+            assert_eq!(pass(&mut pest, to, &mut victim).address, from_pest.address);
+        }
+    }
+
+    #[test]
+    fn each_spare_port_is_another_and_is_answered_until_it_is_closed() {
+        let ((mut caller, _), (mut callee, port)) = (listen("127.0.0.2"), listen("127.0.0.1"));
+        let remotes =
+            [None, Some(1), Some(2), Some(1)].map(|spare_port| Remote { spare_port, ..at("127.0.0.1", port) });
+        let [own, first, second, again] = remotes.map(|to| pass(&mut caller, to, &mut callee));
+        assert!(own != first && first != second && first == again && own.address.ip() == first.address.ip());
+        caller.close_spare_port(1);
+        assert_eq!((pass(&mut callee, second, &mut caller).address.port(), caller.sockets.len()), (port, 2));
     }
 
     #[test]

@@ -12,10 +12,11 @@ use scree_mesh::{Connection, Input, Output, Side, Transmit};
 use crate::peer::bodies::Bodies;
 use crate::peer::buffer_budget::{Bounds, Way};
 use crate::quic::Quic;
+use crate::runtime::naps::Naps;
 use crate::runtime::network::Transport;
 use crate::select::fallback::Fallback;
 use crate::tcp::links::Links;
-use crate::{Datagrams, Identity, Network, Peers, TransportKind, Wire};
+use crate::{Datagrams, Identity, Network, Peers, System, TransportKind, Wire};
 
 pub struct Dual<W, D> {
     pub wire: W,
@@ -25,10 +26,12 @@ pub struct Dual<W, D> {
 }
 
 pub struct DualLinks<W, D> {
+    system: System,
     peers: Peers,
     tcp: Links<W>,
     quic: Quic<D>,
     bounds: Bounds,
+    naps: Naps,
     /// Those on connections that have been kept.
     bodies: Bodies,
     only: Option<TransportKind>,
@@ -45,8 +48,10 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
         quic.is_alone = self.only == Some(TransportKind::Quic);
         DualLinks {
             bounds: Bounds::new(identity.charter.node, connection_bytes),
+            naps: Naps::default(),
             bodies: Bodies::default(),
-            peers: Peers::on(system, identity.charter.node),
+            peers: Peers::on(system.clone(), identity.charter.node),
+            system,
             tcp: Links::new(self.wire, identity),
             quic,
             only: self.only,
@@ -70,12 +75,20 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
 
     fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
         let deadline = [deadline, self.peers.next_at(), self.quic.next_at()].into_iter().flatten().min();
+        let now = self.system.now();
+        if !self.peers.is_any_kept(now)
+            && let Some(nap) = self.naps.due(now, self.tcp.next_at().or(deadline))
+        {
+            self.tcp.wire.nap(nap);
+        }
         self.tcp.wait(&mut self.peers, deadline)
     }
 
     fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Input)) {
         self.peers.sweep(now);
+        let mut is_vain = !self.peers.is_any_kept(now);
         let mut hear = |transport, input| {
+            is_vain &= !matches!(input, Input::Frame(..));
             match input {
                 Input::Connected(Connection { peer, side: Side::Dialled }) => {
                     self.fallbacks.entry(peer).and_modify(|it| it.handle_connected(now, transport));
@@ -90,6 +103,7 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
         self.quic.receive(&mut self.peers, now);
         std::iter::from_fn(|| self.peers.poll_input()).for_each(|input| hear(TransportKind::Quic, input));
         self.tcp.receive(&mut self.peers, now, |input| hear(TransportKind::Tcp, input));
+        is_vain.then(|| self.naps.note_vain_turn(now));
     }
 
     fn handle_output(&mut self, now: Instant, output: Output) {
@@ -112,6 +126,7 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     }
 
     fn flush(&mut self) {
+        self.peers.settle(self.system.now());
         self.tcp.flush(&mut self.peers);
         self.quic.flush(&mut self.peers);
         let over_tcp =
@@ -134,6 +149,9 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
 
 impl<W: Wire, D: Datagrams> DualLinks<W, D> {
     fn send(&mut self, now: Instant, connection: Connection, mut transmit: Transmit) {
+        if transmit.invited_frames > 0 {
+            self.peers.invite(connection, transmit.invited_frames);
+        }
         let socket = self.peers.socket(connection);
         if socket.is_some_and(|socket| self.peers.was_kept(socket)) {
             transmit.body = self.bodies.lend(transmit.body);

@@ -52,6 +52,8 @@ pub(crate) struct Links<W> {
     unflushed: BTreeSet<SocketId>,
     /// Those that held anything after their latest flush. Each read is followed by one.
     holding: BTreeSet<SocketId>,
+    /// Those that are shed, as of the latest flush.
+    muted: BTreeSet<SocketId>,
     unchecked_bytes: usize,
     kernel_unchecked_bytes: usize,
     ready: Vec<Ready>,
@@ -77,6 +79,7 @@ impl<W: Wire> Links<W> {
             system,
             unflushed: BTreeSet::new(),
             holding: BTreeSet::new(),
+            muted: BTreeSet::new(),
             unchecked_bytes: 0,
             kernel_unchecked_bytes: 0,
             ready: Vec::new(),
@@ -88,9 +91,13 @@ impl<W: Wire> Links<W> {
         self.wire.waker()
     }
 
+    pub fn next_at(&self) -> Option<Instant> {
+        self.turns.next_at()
+    }
+
     pub fn wait(&mut self, peers: &mut Peers, deadline: Option<Instant>) -> io::Result<Instant> {
         let mut ready = mem::take(&mut self.ready);
-        self.wire.wait(self.turns.next_at().or(deadline), &mut ready)?;
+        self.wire.wait(self.next_at().or(deadline), &mut ready)?;
         let now = self.system.now();
         ready.drain(..).for_each(|ready| self.handle_ready(peers, now, ready));
         self.ready = ready;
@@ -102,6 +109,9 @@ impl<W: Wire> Links<W> {
         self.close_unwanted(peers);
         self.turns.begin(now);
         while let Some(socket) = self.turns.poll() {
+            if self.muted.contains(&socket) {
+                continue;
+            }
             self.read(peers, now, socket);
             self.close_unwanted(peers);
             std::iter::from_fn(|| peers.poll_input()).for_each(&mut deliver);
@@ -152,6 +162,12 @@ impl<W: Wire> Links<W> {
                 Err(broken) => self.fail(peers, socket, &broken),
             }
         }
+        let shed = BTreeSet::from_iter(peers.shed(Tcp));
+        for &socket in shed.symmetric_difference(&self.muted).filter(|socket| self.sockets.contains_key(socket)) {
+            self.wire.set_muted(socket, shed.contains(&socket));
+            self.turns.wake(socket);
+        }
+        self.muted = shed;
         self.holding.retain(|socket| self.sockets.get(socket).is_some_and(|(_, it)| it.held_bytes() > 0));
         if self.kernel_unchecked_bytes >= KERNEL_UNCHECKED_BYTES_MAX {
             self.kernel_unchecked_bytes = 0;

@@ -18,6 +18,7 @@ use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use scree_base::NodeId;
 
+use crate::listen::BACKLOG;
 use crate::peer::address::{Origin, can_call_from, canonical, own_address};
 use crate::peer::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::peer::warnings::Warnings;
@@ -31,8 +32,6 @@ use crate::{Cookie, Identity, Ready, SocketId, Wire};
 const CALLERS_MAX: usize = 128;
 /// So that a flood of calls leaves time for the connections that exist.
 const ACCEPTS_PER_WAIT_MAX: usize = 16;
-/// Room for all the neighbours of a dense mesh to call at once.
-const BACKLOG: i32 = 1024;
 const EVENTS_PER_WAIT_MAX: usize = 512;
 /// A socket that is closed with more unsent is reset. The kernel would keep that for minutes, and a neighbour that does
 /// not read could leave megabytes there with each call.
@@ -335,6 +334,14 @@ impl Wire for Tcp {
         }
     }
 
+    fn set_muted(&mut self, id: SocketId, is_muted: bool) {
+        let Some(Socket { stream, .. }) = self.sockets.get_mut(&id) else { return };
+        let interest = if is_muted { Interest::WRITABLE } else { Interest::READABLE | Interest::WRITABLE };
+        if let Err(error) = self.poll.registry().reregister(stream, Token(id.0), interest) {
+            self.warnings.warn(format_args!("cannot change what a connection wakes for: {error}"));
+        }
+    }
+
     fn progress(&self, socket: SocketId) -> Progress {
         self.sockets.get(&socket).map(|socket| progress(&socket.stream)).unwrap_or_default()
     }
@@ -376,6 +383,12 @@ impl Wire for Tcp {
             self.accept_calls();
         }
         Ok(())
+    }
+
+    fn nap(&mut self, time: Duration) {
+        if !self.calls_waiting {
+            std::thread::sleep(time);
+        }
     }
 
     fn waker(&self) -> Waker {

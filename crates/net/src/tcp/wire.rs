@@ -3,7 +3,7 @@
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
 use std::task::Waker;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use scree_base::NodeId;
 
@@ -25,7 +25,7 @@ pub enum Ready {
     Writable(SocketId),
 }
 
-/// Byte streams to neighbours. Only `wait` blocks.
+/// Byte streams to neighbours. Only `wait` and `nap` block.
 pub trait Wire: Send + 'static {
     /// The socket is not written to before its first [`Ready::Writable`]. The cookie goes with that write.
     fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId>;
@@ -47,6 +47,9 @@ pub trait Wire: Send + 'static {
         false
     }
 
+    /// While it is muted, nothing that the socket brings need end a `wait`. It is read again afterwards.
+    fn set_muted(&mut self, _socket: SocketId, _is_muted: bool) {}
+
     /// What the kernel has seen of the socket, if this wire has one to ask.
     fn progress(&self, _socket: SocketId) -> Progress {
         Progress::default()
@@ -54,6 +57,9 @@ pub trait Wire: Send + 'static {
 
     /// Appends to `ready`. Sleeps until there is news, a wake or the deadline, and may return sooner.
     fn wait(&mut self, deadline: Option<Instant>, ready: &mut Vec<Ready>) -> io::Result<()>;
+
+    /// Sleeps through any news, unless some is known to be waiting already.
+    fn nap(&mut self, _time: Duration) {}
 
     /// Ends the current or the next `wait`, from any thread.
     fn waker(&self) -> Waker;

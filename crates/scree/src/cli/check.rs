@@ -2,7 +2,6 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::net::UdpSocket;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -122,7 +121,7 @@ fn check_addresses(config: &Config, charter: &Charter) -> Result<()> {
             bound => drop(bound?),
         }
         if address == config.listen {
-            UdpSocket::bind(address).with_context(|| format!("cannot listen for UDP on {address}"))?;
+            scree_net::listen::udp(address).with_context(|| format!("cannot listen for UDP on {address}"))?;
         }
     }
     Ok(())

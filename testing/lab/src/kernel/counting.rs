@@ -75,12 +75,20 @@ impl Wire for CountedTcp {
         self.real.reset(socket);
     }
 
+    fn set_muted(&mut self, socket: SocketId, is_muted: bool) {
+        self.real.set_muted(socket, is_muted);
+    }
+
     fn take_reset(&mut self, socket: SocketId) -> bool {
         self.real.take_reset(socket)
     }
 
     fn wait(&mut self, deadline: Option<Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
         self.real.wait(deadline, ready)
+    }
+
+    fn nap(&mut self, time: std::time::Duration) {
+        self.real.nap(time);
     }
 
     fn waker(&self) -> Waker {
@@ -107,6 +115,14 @@ impl Datagrams for CountedUdp {
 
     fn next_at(&self) -> Option<Instant> {
         self.real.next_at()
+    }
+
+    fn shed(&mut self, sources: &[std::net::SocketAddr]) {
+        self.real.shed(sources);
+    }
+
+    fn close_spare_port(&mut self, number: u64) {
+        self.real.close_spare_port(number);
     }
 
     fn note_payload(&mut self, bytes: u64) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -124,6 +125,14 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
     fn note_payload(&mut self, bytes: u64) {
         self.board.add(Gauge::PayloadBytesOut, bytes);
     }
+
+    fn shed(&mut self, sources: &[SocketAddr]) {
+        self.real.shed(sources);
+    }
+
+    fn close_spare_port(&mut self, number: u64) {
+        self.real.close_spare_port(number);
+    }
 }
 
 impl Volley {
@@ -153,7 +162,6 @@ impl Volley {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddr;
     use std::sync::mpsc;
 
     use scree_faults::{LinkChange, Shape};

@@ -210,6 +210,12 @@ impl<W: Wire> Wire for FaultyWire<W> {
         }
     }
 
+    fn set_muted(&mut self, id: SocketId, is_muted: bool) {
+        if let Some(Connection { phase: Phase::Open(socket), .. }) = self.connections.get(&id) {
+            self.real.set_muted(socket.real, is_muted);
+        }
+    }
+
     fn wait(&mut self, deadline: Option<Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
         let alarm = self.alarms.values().min().copied().map(clock::instant);
         let mut events = std::mem::take(&mut self.real_ready);

@@ -46,6 +46,8 @@ pub(super) struct State {
     pub ready: Vec<Ready>,
     volleys: VecDeque<Volley>,
     volley_bytes: usize,
+    /// Whose datagrams the socket's filter drops.
+    pub shed: Vec<NodeId>,
     /// With the time at which the process made each.
     pub calls: Vec<(Duration, Call)>,
     pub traffic: Traffic,
@@ -99,6 +101,7 @@ impl Kernel {
             ready: Vec::new(),
             volleys: VecDeque::new(),
             volley_bytes: 0,
+            shed: Vec::new(),
             calls: Vec::new(),
             traffic: Traffic::default(),
         })))
@@ -149,7 +152,7 @@ impl State {
 
     pub fn end_process(&mut self, now: Duration) {
         self.calls.extend(std::mem::take(&mut self.streams).into_keys().map(|socket| (now, Call::Close(socket))));
-        (self.clock, self.deadline, self.ready, self.volleys, self.volley_bytes) = Default::default();
+        (self.clock, self.deadline, self.ready, self.volleys, self.volley_bytes, self.shed) = Default::default();
     }
 
     fn call(&mut self, call: Call) {
@@ -307,5 +310,9 @@ impl Datagrams for Kernel {
 
     fn note_payload(&mut self, bytes: u64) {
         Wire::note_payload(self, bytes);
+    }
+
+    fn shed(&mut self, sources: &[std::net::SocketAddr]) {
+        self.lock().shed = sources.iter().map(|&source| node_at(source)).collect();
     }
 }

@@ -133,6 +133,8 @@ impl Sockets {
             Event::AtLine(volley) => self.land(now, volley),
             Event::AtMachine(volley) => self.arrive(now, volley.link, Delivery::Volley(volley)),
             Event::Delivered(Delivery::Piece(end, piece)) => self.deliver(now, end, piece),
+            Event::Delivered(Delivery::Volley(Volley { link: [from, to], .. }))
+                if self.kernel(to).lock().shed.contains(&from) => {}
             Event::Delivered(Delivery::Volley(volley)) => {
                 self.woken.push(Woken::Node(volley.link[1]));
                 self.kernel(volley.link[1]).lock().take_volley(volley);
