@@ -54,13 +54,15 @@ def await_line(pipe):
     assert select.select([pipe], [], [], PATIENCE_S)[0]
 
 
-def test_no_old_heartbeat_waits_in_a_pipe(plant, stack):
+# The line in the pipe is taken back at its expiry, which takes a moment. Those after it get no such grace.
+@pytest.mark.parametrize(("wait_s", "spared"), [(2, 1), (2.5, 0)])
+def test_no_old_heartbeat_waits_in_a_pipe(plant, stack, wait_s, spared):
     lines = follow(stack, plant, "--json", "--heartbeats").stdout
     eventually(lambda: json.loads(lines.readline())["heartbeat"]["sender_alive"])
     await_line(lines)
     kill(plant, "sender")
-    time.sleep(2.5)
-    assert not json.loads(lines.readline())["heartbeat"]["sender_alive"]
+    time.sleep(wait_s)
+    assert not any([json.loads(lines.readline())["heartbeat"]["sender_alive"] for _ in range(2)][spared:])
 
 
 def test_a_slow_program_gets_both_heartbeats_and_its_backlog(plant, stack):
@@ -70,13 +72,13 @@ def test_a_slow_program_gets_both_heartbeats_and_its_backlog(plant, stack):
     assert [it for it in got if it][:3] == [1, 2, 3] and None in got
 
 
-@pytest.mark.parametrize("options", [[], ["--batch", "50"]])
-def test_no_command_goes_stale_in_a_pipe(plant, stack, options):
+@pytest.mark.parametrize(("options", "wait_s", "spared"), [([], 2, 1), ([], 2.5, 0), (["--batch", "50"], 2.5, 0)])
+def test_no_command_goes_stale_in_a_pipe(plant, stack, options, wait_s, spared):
     lines = follow(stack, plant, "--json", *options).stdout
     send_commands_that_expire(plant, valid_for=2)
-    time.sleep(2.5)
+    time.sleep(wait_s)
     got = [json.loads(lines.readline()) for _ in range(20)]
-    assert [(it["position"], it["stale"]) for it in got] == [(position, True) for position in range(1, 21)]
+    assert [it["position"] for it in got] == list(range(1, 21)) and all(it["stale"] for it in got[spared:])
 
 
 def test_nor_does_one_grow_too_old_there(plant, stack):
@@ -93,6 +95,15 @@ def test_a_command_that_expires_while_the_program_is_busy_is_left_out(plant, sta
     subprocess.run(plant_send, input=b"last\n", check=True, timeout=PATIENCE_S)
     time.sleep(1.5)
     assert lines.readline() == b"last\n"
+
+
+def test_a_line_is_taken_back_though_its_page_has_no_room_for_the_reads_own_words(plant, stack):
+    words = command(plant, "--follow", "--long")
+    lines = start(stack, words, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        producer.send(b"x" * 4070, attributes=scree.attributes(valid_for=5))
+    time.sleep(5.5)
+    assert next(line for line in lines if line.startswith(b"1\t")).endswith(b"\tstale\n")
 
 
 def test_a_line_that_the_program_has_begun_stays_whole(plant, stack):
@@ -236,6 +247,58 @@ def test_and_from_one_whose_program_hangs_beyond_its_limit(plant, stack):
     assert "--time-limit" in holder.stderr.read() and holder.wait(PATIENCE_S) == 1
 
 
+@pytest.mark.parametrize("batch", ["1", "10"])
+def test_heartbeats_do_not_put_off_that_limit(plant, stack, batch):
+    send(plant, 1)
+    script = """import json, sys, time
+print(next(filter(None, (json.loads(line).get("mark") for line in sys.stdin))), flush=True)
+time.sleep(1000)"""
+    options = ["--as", "scada", "--exclusive", "--json", "--heartbeats", "--follow", "--batch", batch]
+    words = command(plant, *options, "--time-limit", "3", "--exec", sys.executable, "-c", script)
+    holder = start(stack, words, stderr=subprocess.PIPE, text=True)
+    eventually(lambda: standing(plant).confirmed_through == 1)
+    time.sleep(1)
+    send(plant, 1)
+    assert holder.wait(PATIENCE_S) == 1 and "--time-limit" in holder.stderr.read()
+
+
+def test_that_limit_ends_a_program_that_outlasts_its_input(plant, stack):
+    send(plant, 1)
+    holder = gateway(stack, plant, "cut -f1; sleep 1000", "--time-limit", "3")
+    assert (holder.wait(PATIENCE_S), standing(plant).confirmed_through) == (1, 1)
+
+
+def test_a_program_that_dies_ends_the_lease_though_its_helper_has_its_output(plant, stack):
+    send(plant, 1)
+    holder = gateway(stack, plant, 'read -r mark _; sleep 100 & echo "$mark"; exit 3', "--follow")
+    assert (holder.wait(PATIENCE_S), standing(plant).confirmed_through) == (1, 1)
+    assert "has failed" in holder.stderr.read()
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGHUP])
+def test_a_signal_reaches_the_program_and_the_lease_lasts_until_that_is_done(plant, stack, how):
+    send(plant, 2)
+    script = (
+        'trap "echo signalled >&2" TERM HUP; read -r mark _; sleep 10 & echo working >&2; wait; sleep 3; echo $mark'
+    )
+    holder = gateway(stack, plant, script, "--follow")
+    await_words(holder, "working")
+    holder.send_signal(how)
+    assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"2:")
+    assert holder.wait(PATIENCE_S) == -how and "signalled" in holder.stderr.read()
+
+
+def test_a_signal_that_is_ignored_stays_so(plant, stack):
+    words = command(plant, *EXCLUSIVE, "--follow", "--exec", "sh", "-c", "while read -r mark _; do echo $mark; done")
+    holder = start(stack, ["nohup", *words], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    for count in [1, 2]:
+        send(plant, 1)
+        eventually(lambda count=count: standing(plant).confirmed_through == count)
+        holder.send_signal(signal.SIGHUP)
+        time.sleep(0.2)
+    assert holder.poll() is None
+
+
 def test_and_from_one_that_is_frozen_behind_a_socket(plant, stack):
     """Node.js gives its children a socket. The read refuses that, unless the program is its own child."""
     send(plant, 2)
@@ -269,6 +332,21 @@ def test_two_runs_carry_out_a_slow_command_once(plant, stack, folder):
     runs = [gateway(stack, plant, script) for _ in range(2)]
     assert [run.wait(PATIENCE_S) for run in runs] == [0, 0]
     assert (len((folder / "acts").read_text().split()), standing(plant).confirmed_through) == (1, 1)
+
+
+@pytest.mark.parametrize("is_child", [True, False])
+def test_a_restart_of_the_receiver_gives_a_lone_gateway_no_line_twice(plant, stack, folder, is_child):
+    send(plant, 3)
+    script = f'while read -r mark _; do echo "$mark" >> {folder}/acts; echo working >&2; sleep 4; echo "$mark"; done'
+    confirm = f"{PROGRAMS}/scree confirm --at {plant.receiver_api} --as scada"
+    pipeline = ["sh", "-c", f"{shlex.join(map(str, command(plant, *EXCLUSIVE)))} | {script} | {confirm}"]
+    read = gateway(stack, plant, script) if is_child else start(stack, pipeline, stderr=subprocess.PIPE, text=True)
+    await_words(read, "working")
+    kill(plant, "receiver")
+    time.sleep(1.6)
+    plant.start(stack, "receiver")
+    assert read.wait(PATIENCE_S) == 0
+    assert [mark[:2] for mark in (folder / "acts").read_text().split()] == ["1:", "2:", "3:"]
 
 
 @pytest.mark.parametrize("batch", [1, 7])
