@@ -1,0 +1,39 @@
+# Proving a change, and resting without one
+
+Two costs of the membership calls were mended by one greeting, `Hello` and `Welcome`, which earlier versions skip.
+
+## A claim that held each start for 20 s
+
+An endpoint [waits at each start](asking-at-each-start.md) for a neighbour that says it has more of the log. One corrupt neighbour could say so every time.
+
+| Option | Outcome (by reading) |
+|---|---|
+| The relay calls back at once, and gives up a dial that hangs | Anybody can ask in the endpoint's name, and so could end every dial on a slow link. |
+| The endpoint signs its question, and the relay answers with the log | A restored endpoint's own key may have been retired too. |
+| Anybody who asks is shown the last block | It names the endpoints' addresses. |
+| **The last block is shown to the endpoint's IP address in the charter** | Only a block that the root has signed lengthens the wait. In simulation a claim or a forged block costs 3 s. |
+
+**The cost.** A relay of 0.4.0 or 0.5.0 cannot prove, and a liar would pose as one, so it has 3 s to deliver. It does unless it has just called the absent endpoint in vain, and can then
+take 18 s. That is no worse than those versions, whose endpoints did not wait. One neighbour's proof makes the endpoint wait for all that claim. A relay that sees the endpoint call from
+another address shows nothing, but shortens its backoff to 1 s.
+
+## An idle relay called somebody every 2 s
+
+A first patch slowed the calls once three neighbours agreed, so three liars could keep a rolled-back relay stale for 23 minutes. Now no neighbour speaks for another.
+A neighbour rests only if it has answered with the same log, and has promised to call all *its* neighbours after a start until each answers. Its turns pass unused, so everybody else
+is called exactly as often as before. The retries of a starting relay are as quick as the old rota's ever were on a link that is down.
+
+Endpoints never rest, and are not rested. Nor are earlier versions, or relays with over 64 neighbours, for which the promise would be dear among silent ones.
+A settled relay no longer looks for its stored log every 10 s.
+
+200 real relays with 15 to 39 neighbours, after one change, with the endpoints stopped. Development builds on three shared cores, one run each:
+
+| | before | now |
+|---|---|---|
+| Idle, of a core | 3.44% | 0.28% |
+| Wake-ups a second | 636 | 15 |
+| CPU in the first 6 s | 2.7 s | 4.3 s |
+
+**The cost.** A start calls up to 64 neighbours and not 8, and one that has never answered is called every 8 s. A relay that loses its log without a restart cannot keep the promise. So it
+greets again when the clock is set, as after a resume from a snapshot. If the clock is not set, or an answer was forged on the line, it waits for up to 31 rounds and not one.
+The watch on the clock was not tried with a real step.
