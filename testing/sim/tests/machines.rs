@@ -95,9 +95,7 @@ fn sinkholes_hold_the_stream_up_only_briefly_among_600_relays_on_two_cores() {
     }
 }
 
-/// Known issue. Without the flooders, these machines keep up.
 #[test]
-#[should_panic(expected = "the stream is behind")]
 fn machines_of_one_core_keep_up_among_flooders() {
     let mesh = Recipe::across(1, Spread { relays: 6000, machines: 30 }, Load::steady(3.0, 10_000.0));
     let workload = mesh.flap().open_siege(4000, 100.0, &Attack::main_job()).hunter(2, 4000).build();
