@@ -3,6 +3,7 @@
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -128,13 +129,15 @@ def test_a_wildcard_listener_takes_both_families_whatever_the_hosts_default(host
 
 def test_quic_gets_through_a_port_that_is_forwarded_only_after_its_first_dial(hosts):
     """The router keeps its first decision about a flow for as long as packets come."""
-    hosts.firewall("router", "postrouting", "ip saddr 10.0.3.2 snat ip to 10.0.3.1", "nat")
-    hosts.firewall("router", "input", "ip saddr 10.0.1.2 meta l4proto udp counter")
+    hosts.firewall("router", "postrouting", "ip saddr 10.0.3.2 snat ip to 10.0.3.1 random", "nat")
+    hosts.firewall("router", "input", "meta l4proto udp counter")
     hosts.start_mesh("quic", "10.0.1.2,10.0.2.2,10.0.3.1", "0.0.0.0")
     rules = [*hosts.enter("router"), "nft", "list", "ruleset"]
-    eventually(lambda: b"counter packets 0 " not in subprocess.check_output(rules))
-    hosts.firewall("router", "prerouting", "ip daddr 10.0.3.1 dnat ip to 10.0.3.2", "nat")
-    hosts.assert_saves()
+    with ThreadPoolExecutor() as pool:
+        saving = pool.submit(hosts.assert_saves)
+        eventually(lambda: b"counter packets 0 " not in subprocess.check_output(rules))
+        hosts.firewall("router", "prerouting", "ip daddr 10.0.3.1 dnat ip to 10.0.3.2", "nat")
+        saving.result()
 
 
 @pytest.mark.parametrize(
