@@ -14,7 +14,7 @@ Relays of 0.4.0 already answer `Ask` with how far their log goes, and call back 
 | **3 s for a silent one, and 20 s for one that says it has more** | Holds for each outage from 0 to 44 s, among 200 neighbours that deny the change. |
 | Have the callee send the log, or a signed proof, in its answer | Not built. Anybody could then download the topology, and a liar would pose as an old relay, so the long bound would stay until those are refused. |
 
-The claim was not signed, so one corrupt neighbour could add 20 s to each start. [Relays now prove it](resting-and-proving.md).
+The claim is not signed, so **one corrupt neighbour can add 20 s to each start of a single endpoint or a whole group.** We took that over a restore that fails beside an honest relay.
 A refused connection counts as silence, since a site's machines start in any order. It is tried again every 100 ms.
 The first calls are not paced, or 3 s would reach only 76 neighbours. Time is counted in steps that the process has really made, so a pause does not use it up.
 

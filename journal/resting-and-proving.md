@@ -1,8 +1,8 @@
 # Proving a change, and resting without one
 
-Two costs of the membership calls were mended by one greeting, `Hello` and `Welcome`, which earlier versions skip.
+We tried to mend two costs of the membership calls by one greeting, `Hello` and `Welcome`, which earlier versions skip. Only the second mend was kept.
 
-## A claim that held each start for 20 s
+## A claim that holds each start for 20 s
 
 An endpoint [waits at each start](asking-at-each-start.md) for a neighbour that says it has more of the log. One corrupt neighbour could say so every time.
 
@@ -11,11 +11,11 @@ An endpoint [waits at each start](asking-at-each-start.md) for a neighbour that 
 | The relay calls back at once, and gives up a dial that hangs | Anybody can ask in the endpoint's name, and so could end every dial on a slow link. |
 | The endpoint signs its question, and the relay answers with the log | A restored endpoint's own key may have been retired too. |
 | Anybody who asks is shown the last block | It names the endpoints' addresses. |
-| **The last block is shown to the endpoint's IP address in the charter** | Only a block that the root has signed lengthens the wait. In simulation a claim or a forged block costs 3 s. |
+| The last block is shown to the endpoint's IP address in the charter | Built, and taken out again. A claim or a forged block cost 3 s in simulation, and relays of this version kept a thief out. |
 
-**The cost.** A relay of 0.4.0 or 0.5.0 cannot prove, and a liar would pose as one, so it has 3 s to deliver. It does unless it has just called the absent endpoint in vain, and can then
-take 18 s. That is no worse than those versions, whose endpoints did not wait. One neighbour's proof makes the endpoint wait for all that claim. A relay that sees the endpoint call from
-another address shows nothing, but shortens its backoff to 1 s.
+**Why it was taken out.** A relay of 0.4.0 or 0.5.0 cannot prove, and a liar would pose as one, so it had 3 s to deliver. It can take 18 s if it has just called the absent endpoint in vain.
+We thought that rare. An independent test on real processes then had a restored receiver save a withdrawn sender's message beside an honest relay of 0.5.0. A slow start is the lesser harm.
+The proof becomes safe once the endpoint knows that no neighbour is that old, which the root would have to sign.
 
 ## An idle relay called somebody every 2 s
 

@@ -28,4 +28,4 @@ only 10 a second beyond those that were invited.
 ## Stale state in a NAT
 
 Dials from one port kept alive a NAT's decision from before a port was forwarded. Pausing them for its timeout would slow every link's return, and a socket for each dial could use up the
-descriptors. So without TCP, from the eighth silent dial on, one in four leaves from a spare port that all dials share for 10 s.
+descriptors. So without TCP, from the eighth silent dial on, one in four leaves from a spare port that all dials share for 10 s. A first test passed without that: a relay's own datagram can open a NAT that keeps its port.

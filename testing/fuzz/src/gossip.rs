@@ -111,8 +111,7 @@ enum Step<'a> {
     /// As a caller or as a callee, whichever fits the call.
     Greet {
         call: u8,
-        flag: bool,
-        proof: Option<u8>,
+        asks_at_start: bool,
     },
 }
 
@@ -147,8 +146,7 @@ pub fn calls(input: &[u8]) {
 pub fn call_seeds() -> Vec<Vec<u8>> {
     let has = Summary { log: STOCK.logs[1].position(), replies: vec![1], ..Summary::default() };
     let talk = [Message::Ask { caller: NodeId::SENDER, has: has.clone() }, Message::Has { has, hears_more: true }];
-    let hello =
-        [Message::Hello { wants_proof: true }, Message::Ask { caller: NodeId::SENDER, has: Summary::default() }];
+    let hello = [Message::Hello, Message::Ask { caller: NodeId::SENDER, has: Summary::default() }];
     Vec::from([talk, hello].map(|talk| STOCK.messages[..3].iter().chain(&talk).flat_map(Message::encode).collect()))
 }
 
@@ -188,14 +186,10 @@ impl Bench {
                 let reply = Message::Reply(id, Reply { index: 0, report: report.into(), signature });
                 gossip.handle_bytes(*now, pick(call)?, &reply.encode());
             }
-            Step::Greet { call, flag, proof } => {
-                let proof = proof.and_then(|place| match &STOCK.messages[usize::from(place) % STOCK.messages.len()] {
-                    Message::Block(block) => Some(block.clone()),
-                    _ => None,
-                });
+            Step::Greet { call, asks_at_start } => {
                 let message = match pick(call)? {
-                    Call::Dialled(_) => Message::Welcome { asks_at_start: flag, proof },
-                    Call::Accepted(_) => Message::Hello { wants_proof: flag },
+                    Call::Dialled(_) => Message::Welcome { asks_at_start },
+                    Call::Accepted(_) => Message::Hello,
                 };
                 gossip.handle_bytes(*now, pick(call)?, &message.encode());
             }

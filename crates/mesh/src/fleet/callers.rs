@@ -22,9 +22,9 @@ pub(super) struct Caller {
     pub reader: Reader,
     pub deadline: Instant,
     pub needs_udp: bool,
-    /// Whether it wants proof, from its `Hello` until that is answered.
-    pub hello: Option<bool>,
-    pub source: IpAddr,
+    /// From its `Hello` until that is answered.
+    pub awaits_welcome: bool,
+    source: IpAddr,
     has_greeted: bool,
     has_brought_news: bool,
     has_promise: bool,
@@ -42,7 +42,7 @@ impl Callers {
             reader,
             deadline,
             needs_udp: false,
-            hello: None,
+            awaits_welcome: false,
             source,
             has_greeted: false,
             has_brought_news: false,
@@ -81,10 +81,9 @@ impl Caller {
     }
 
     /// Returns whether it is the first.
-    pub fn note_hello(&mut self, wants_proof: bool) -> bool {
-        let is_first = !std::mem::replace(&mut self.has_greeted, true);
-        self.hello = is_first.then_some(wants_proof);
-        is_first
+    pub fn note_hello(&mut self) -> bool {
+        self.awaits_welcome = !std::mem::replace(&mut self.has_greeted, true);
+        self.awaits_welcome
     }
 
     /// Returns whether that is news.

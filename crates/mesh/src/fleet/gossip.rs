@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 
-use scree_base::{
-    BadSignature, Block, ChangeLog, Charter, Instant, NodeId, Position, PublicKey, SecretKey, Signed, Verified,
-};
+use scree_base::{BadSignature, ChangeLog, Charter, Instant, NodeId, Position, PublicKey, SecretKey, Verified};
 
 use super::call_back::CallBack;
 use super::callers::Callers;
@@ -208,8 +206,8 @@ impl Gossip {
             (Call::Accepted(number), message) => self.hear_caller(now, number, message, bytes),
             (Call::Dialled(peer), Some(Message::Has { has, hears_more })) => self.give(now, peer, has, hears_more),
             (Call::Dialled(peer), Some(Message::WillCall)) => self.take_promise(now, peer),
-            (Call::Dialled(peer), Some(Message::Welcome { asks_at_start, proof })) => {
-                self.take_welcome(peer, asks_at_start, proof)
+            (Call::Dialled(peer), Some(Message::Welcome { asks_at_start })) => {
+                self.dials.get_mut(&peer).is_some_and(|dial| dial.asks_at_start.replace(asks_at_start).is_none())
             }
             (Call::Dialled(_), _) => false,
         };
@@ -266,9 +264,8 @@ impl Gossip {
         let ends = [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| charter.accepted_of_end(end));
         self.endpoint_keys = ends.map(|it| (it.unverified().node, it.unverified().keys.signing)).collect();
         self.neighbours.retain(|&peer, _| charter.is_neighbour(peer));
-        for (place, &peer) in charter.neighbours.iter().enumerate() {
+        for &peer in &charter.neighbours {
             let neighbour = self.neighbours.entry(peer).or_default();
-            neighbour.ip = charter.addresses.get(place).map(|address| address.ip().to_canonical());
             neighbour.set_keys(charter.keys(peer).copied());
             neighbour.tries = neighbour.tries.max((!self.node.is_relay() && !neighbour.was_called()).into());
         }
@@ -294,7 +291,6 @@ impl Gossip {
     fn inquire(&mut self, now: Instant) {
         let Some(mut inquiry) = self.inquiry.take() else { return };
         let awaited = self.awaited();
-        inquiry.proven.take_if(|proven| proven.serial <= self.serial);
         if inquiry.step_at <= now {
             inquiry.step(now, &awaited);
             for (peer, state) in &awaited {
@@ -339,8 +335,8 @@ impl Gossip {
         {
             return true;
         }
-        if let Some(Message::Hello { wants_proof }) = message {
-            return self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_hello(wants_proof));
+        if message == Some(Message::Hello) {
+            return self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_hello());
         }
         if let Some(Message::Ask { caller, has }) = &message {
             let needs_udp = self.callers.open.get(&number).is_some_and(|caller| caller.needs_udp);
@@ -352,7 +348,10 @@ impl Gossip {
                 neighbour.tries = news(&self.log, &self.roll, has).next().is_some().into();
             }
             let hears_more = self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_question());
-            let mut answer = self.welcome(number, *caller, has.log).map(|it| it.encode()).unwrap_or_default();
+            let mut answer = Vec::new();
+            if self.callers.open.get_mut(&number).is_some_and(|caller| std::mem::take(&mut caller.awaits_welcome)) {
+                answer = Message::Welcome { asks_at_start: self.asks_at_start() }.encode();
+            }
             answer.extend(Message::Has { has: self.summary(), hears_more }.encode());
             self.actions.push_back(Action::Send(Call::Accepted(number), answer));
             return hears_more;
@@ -367,29 +366,6 @@ impl Gossip {
         }
     }
 
-    /// The answer to a `Hello`, if one is due. The caller says that it is `name`, and that its log goes to `position`.
-    fn welcome(&mut self, number: u64, name: NodeId, position: Position) -> Option<Message> {
-        let (caller, own) = (self.callers.open.get_mut(&number)?, self.log.position());
-        let is_wanted = caller.hello.take()? && own.extends(position) && !name.is_relay();
-        let proof = self.neighbours.get_mut(&name).filter(|_| is_wanted).and_then(|neighbour| {
-            // Its stream waits for the log, so calls in vain during its absence no longer space the next.
-            neighbour.vain_calls = neighbour.vain_calls.min(1);
-            let last = self.log.blocks_after(Position { blocks: own.blocks - 1, ..own }).next();
-            last.filter(|_| neighbour.ip == Some(caller.source.to_canonical()))
-        });
-        Some(Message::Welcome { asks_at_start: self.asks_at_start(), proof })
-    }
-
-    /// Returns whether the call goes on.
-    fn take_welcome(&mut self, peer: NodeId, asks_at_start: bool, proof: Option<Signed<Block>>) -> bool {
-        let is_first = self.dials.get_mut(&peer).is_some_and(|it| it.asks_at_start.replace(asks_at_start).is_none());
-        let proof = proof.filter(|block| is_first && self.lacks(block.unverified().position));
-        let Some((block, inquiry)) = proof.zip(self.inquiry.as_mut()) else { return is_first };
-        // One that has been shown before must not start the wait again.
-        inquiry.proven.is_some_and(|proven| !block.unverified().position.extends(proven))
-            || block.verify(&self.root).map(|block| inquiry.handle_block(block.position)).is_ok()
-    }
-
     /// Returns whether it was asked for.
     fn take_promise(&mut self, now: Instant, peer: NodeId) -> bool {
         let is_awaited = self.dials.get_mut(&peer).is_some_and(|dial| std::mem::take(&mut dial.awaits_promise));
@@ -401,9 +377,8 @@ impl Gossip {
         let is_news = match (message, &mut self.roll) {
             (Message::Block(block), _) => {
                 let is_news = self.log.accept(block, &self.root)?;
-                let position = self.log.position();
-                let is_later = is_news && position.serial > self.serial;
-                self.inquiry.iter_mut().filter(|_| is_later).for_each(|inquiry| inquiry.handle_block(position));
+                let is_later = is_news && self.log.position().serial > self.serial;
+                self.inquiry.iter_mut().filter(|_| is_later).for_each(Inquiry::handle_block);
                 is_news
             }
             (Message::Reply(id, reply), Some(roll)) if id == roll.id() => roll.accept(reply)?,
@@ -495,8 +470,7 @@ impl Gossip {
         self.actions.push_back(Action::Dial(peer));
         let mut opening = guess.map(|has| self.batch(now, peer, &has, 1)).unwrap_or_default();
         awaits_promise.then(|| opening.extend(Message::CallBack(self.node).encode()));
-        let wants_proof = self.inquiry.as_ref().is_some_and(|inquiry| inquiry.proven.is_none());
-        opening.extend(Message::Hello { wants_proof }.encode());
+        opening.extend(Message::Hello.encode());
         self.ask(peer, opening);
     }
 

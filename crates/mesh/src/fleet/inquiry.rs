@@ -1,11 +1,10 @@
 //! An endpoint that starts may have been restored from before a withdrawal, and cannot tell. So it first asks every
-//! neighbour how far the membership log goes. Any number of them may lie, so no majority ends the wait, and only the
-//! root's signature lengthens it.
+//! neighbour how far the membership log goes. Any number of them may lie, so no majority ends the wait.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use scree_base::{Instant, NodeId, Position};
+use scree_base::{Instant, NodeId};
 
 use super::tuning::{INQUIRY_STEP, LOG_WAIT, SILENCE_WAIT};
 
@@ -23,14 +22,12 @@ pub(super) enum Awaited {
 #[derive(Debug)]
 pub(super) struct Inquiry {
     pub step_at: Instant,
-    /// The furthest block that the root is known to have signed, until the node runs under its change.
-    pub proven: Option<Position>,
     waited: BTreeMap<NodeId, Duration>,
 }
 
 impl Inquiry {
     pub fn new(now: Instant) -> Inquiry {
-        Inquiry { step_at: now + INQUIRY_STEP, proven: None, waited: BTreeMap::new() }
+        Inquiry { step_at: now + INQUIRY_STEP, waited: BTreeMap::new() }
     }
 
     pub fn step(&mut self, now: Instant, awaited: &[(NodeId, Awaited)]) {
@@ -40,15 +37,14 @@ impl Inquiry {
         }
     }
 
-    /// For a block of a later change, shown or taken. A long log takes its time, so each starts the wait again.
-    pub fn handle_block(&mut self, position: Position) {
-        self.proven = self.proven.filter(|proven| proven.extends(position)).or(Some(position));
+    /// A block that the root has signed proves that the node was behind, and a long log takes its time.
+    pub fn handle_block(&mut self) {
         self.waited.clear();
     }
 
     pub fn is_over(&self, awaited: &[(NodeId, Awaited)]) -> bool {
         awaited.iter().all(|(peer, state)| {
-            let bound = if *state == Awaited::Ahead && self.proven.is_some() { LOG_WAIT } else { SILENCE_WAIT };
+            let bound = if *state == Awaited::Ahead { LOG_WAIT } else { SILENCE_WAIT };
             self.waited.get(peer).is_some_and(|&waited| waited >= bound)
         })
     }

@@ -30,14 +30,10 @@ pub enum Message {
     /// The caller dials its links only over UDP, so it has sent [`MAGIC`] as a datagram too.
     NeedsUdp,
     /// Has the next `Has` led by a `Welcome`, at which an earlier version would hang up.
-    Hello {
-        wants_proof: bool,
-    },
+    Hello,
     Welcome {
         /// After each start the callee calls every neighbour until that has answered, so it need not be watched.
         asks_at_start: bool,
-        /// The last block of its log, if the caller lacks that and calls from its address in the charter.
-        proof: Option<Signed<Block>>,
     },
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A node with stale keys has no links, so none of this uses them. All that it carries is signed, and goes over plain
 //! calls that anybody can make. A caller only gives, and only to the address in its charter. A callee only says how far
-//! it has got, and proves that only to such an address.
+//! it has got.
 
 mod call_back;
 mod callers;

@@ -1,7 +1,5 @@
 //! When one neighbour is called, and how much it may be sent.
 
-use std::net::IpAddr;
-
 use scree_base::{Instant, PublicKeys};
 
 use super::Summary;
@@ -13,8 +11,6 @@ pub(super) struct Neighbour {
     pub tries: u8,
     /// How many of its turns in the [rota](super::rota) it sits out.
     pub rests: usize,
-    /// Of its address in the charter, in canonical form.
-    pub ip: Option<IpAddr>,
     /// Calls since one last found that, or saw it take something.
     pub vain_calls: u32,
     /// When its last call ended.

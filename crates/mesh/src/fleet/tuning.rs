@@ -60,6 +60,6 @@ pub const UNANSWERED_TIME_MAX: Duration = Duration::from_secs(10);
 /// An endpoint that starts waits so long for each neighbour's answer, and calls again at each step.
 pub const SILENCE_WAIT: Duration = Duration::from_secs(3);
 pub const INQUIRY_STEP: Duration = Duration::from_millis(100);
-/// And so long for one that says that it has more of the log, once any has proved that there is more. Only its own call
-/// can bring that, like one that it has promised.
+/// And so long for one that says that it has more of the log. Only its own call can bring that, like one that it has
+/// promised.
 pub const LOG_WAIT: Duration = CALL_BACK_TIME_MAX;

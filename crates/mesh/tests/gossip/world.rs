@@ -23,8 +23,6 @@ pub enum Lie {
     Promise,
     /// It has a later volume, it says.
     Ahead,
-    /// It shows a block of one, under its own key.
-    Forges,
     /// It has just what its caller has, and would ask after a restart.
     Agrees,
 }
@@ -41,8 +39,6 @@ pub struct World {
     pub log: ChangeLog,
     /// Nothing crosses this link, either way.
     pub cut: Option<[NodeId; 2]>,
-    /// Where calls come from.
-    pub source: IpAddr,
     /// Callees skip a `Hello`, as earlier versions do.
     pub is_old: bool,
     /// By caller and callee.
@@ -95,7 +91,6 @@ impl World {
             flaps: false,
             unreachable: None,
             cut: None,
-            source: SOURCE,
             is_old: false,
             dials: BTreeMap::new(),
             count: 0,
@@ -235,17 +230,16 @@ impl World {
         }
         let is_honest = !self.corrupt.contains_key(&peer);
         let call =
-            if is_honest { self.nodes[peer.index()].handle_accepted(self.now, self.source) } else { Call::Accepted(0) };
+            if is_honest { self.nodes[peer.index()].handle_accepted(self.now, SOURCE) } else { Call::Accepted(0) };
         let (own, other) = ((node, Call::Dialled(peer)), (peer, call));
         self.open.insert(own, (self.count, other));
         self.open.extend(is_honest.then_some((other, (self.count, own))));
     }
 
     fn send(&mut self, from: End, mut bytes: Vec<u8>) {
-        for hello in [false, true].map(|wants_proof| Message::Hello { wants_proof }.encode()) {
-            if let Some(place) = bytes.windows(hello.len()).position(|it| self.is_old && it == hello) {
-                bytes[place + size_of::<u32>()] = u8::MAX;
-            }
+        let hello = Message::Hello.encode();
+        if let Some(place) = bytes.windows(hello.len()).position(|it| self.is_old && it == hello) {
+            bytes[place + size_of::<u32>()] = u8::MAX;
         }
         let Some(&(number, to)) = self.open.get(&from) else { return };
         let sent_bytes = self.sent_bytes.entry((from.0, to.0)).or_default();
@@ -257,16 +251,11 @@ impl World {
             Some(Lie::Promise) => return self.post(to.0, from, number, Some(Message::WillCall.encode())),
             Some(Lie::HasNothing) => with_blocks(0),
             Some(Lie::Trickle) => with_blocks((*sent_bytes % 3) as u32),
-            Some(Lie::Ahead | Lie::Forges) => scree_base::Position { volume: 99, serial: 99, blocks: 1 },
+            Some(Lie::Ahead) => scree_base::Position { volume: 99, serial: 99, blocks: 1 },
             Some(Lie::Agrees) => self.nodes[from.0.index()].log().position(),
         };
-        if let lie @ (Lie::Forges | Lie::Agrees) = self.corrupt[&to.0] {
-            let proof = (lie == Lie::Forges).then(|| {
-                let mut block = self.log.blocks_after(Default::default()).next().unwrap().unverified().clone();
-                block.position = log;
-                self.key(to.0).sign(block)
-            });
-            self.post(to.0, from, number, Some(Message::Welcome { asks_at_start: true, proof }.encode()));
+        if self.corrupt[&to.0] == Lie::Agrees {
+            self.post(to.0, from, number, Some(Message::Welcome { asks_at_start: true }.encode()));
         }
         let has = Summary { log, ..Summary::default() };
         self.post(to.0, from, number, Some(Message::Has { has, hears_more: true }.encode()));
