@@ -4,11 +4,11 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::NodeId;
 use scree_log::{Disk, Register};
 
 use super::OpenError;
 use super::kept::Kept;
+use crate::Role;
 use crate::StreamId;
 use crate::job::Term;
 use crate::recovery::admission::Tip;
@@ -91,6 +91,11 @@ impl Anchor {
         let state = kept_state.get().map(|&Padded(it)| if is_foreign { anew(it) } else { it });
         let folder = Kept::open(data, "generation")?;
         Ok(Anchor { kept, record, is_foreign, folder, kept_state, state, guest, folders_stream: stream })
+    }
+
+    /// That of its files, also if it is foreign.
+    pub fn found_stream(&self) -> Option<StreamId> {
+        self.kept.get().and_then(|record| record.stream)
     }
 
     /// The stream that its record is of, if that can be read.
@@ -176,7 +181,7 @@ impl Anchor {
         self.kept_state.update(Padded(AnchorState { overrule, has_missed_sessions, ..state })).map_err(of_anchor)
     }
 
-    pub fn allow_plain_clients(&mut self, end: NodeId) -> io::Result<()> {
+    pub fn allow_plain_clients(&mut self, end: Role) -> io::Result<()> {
         self.keep_state(self.state.unwrap_or_default().allowing_plain_clients(end))
     }
 
