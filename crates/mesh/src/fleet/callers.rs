@@ -22,7 +22,10 @@ pub(super) struct Caller {
     pub reader: Reader,
     pub deadline: Instant,
     pub needs_udp: bool,
+    /// From its `Hello` until that is answered.
+    pub awaits_welcome: bool,
     source: IpAddr,
+    has_greeted: bool,
     has_brought_news: bool,
     has_promise: bool,
     /// These two are since its last news.
@@ -39,7 +42,9 @@ impl Callers {
             reader,
             deadline,
             needs_udp: false,
+            awaits_welcome: false,
             source,
+            has_greeted: false,
             has_brought_news: false,
             has_promise: false,
             has_asked: false,
@@ -73,6 +78,12 @@ impl Caller {
     /// Returns whether it is the first.
     pub fn note_promise(&mut self) -> bool {
         !std::mem::replace(&mut self.has_promise, true)
+    }
+
+    /// Returns whether it is the first.
+    pub fn note_hello(&mut self) -> bool {
+        self.awaits_welcome = !std::mem::replace(&mut self.has_greeted, true);
+        self.awaits_welcome
     }
 
     /// Returns whether that is news.

@@ -16,7 +16,7 @@ pub enum Message {
         caller: NodeId,
         has: Summary,
     },
-    /// All that a callee says, but for `WillCall`.
+    /// All that a callee says unasked.
     Has {
         has: Summary,
         hears_more: bool,
@@ -29,6 +29,12 @@ pub enum Message {
     WillCall,
     /// The caller dials its links only over UDP, so it has sent [`MAGIC`] as a datagram too.
     NeedsUdp,
+    /// Has the next `Has` led by a `Welcome`, at which an earlier version would hang up.
+    Hello,
+    Welcome {
+        /// After each start the callee calls every neighbour until that has answered, so it need not be watched.
+        asks_at_start: bool,
+    },
 }
 
 /// What a node holds.

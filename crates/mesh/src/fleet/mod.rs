@@ -12,6 +12,7 @@ mod message;
 mod neighbour;
 mod roll;
 mod roll_call;
+mod rota;
 pub mod tuning;
 
 pub use gossip::{Action, Call, Gossip};
