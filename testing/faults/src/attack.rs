@@ -208,6 +208,13 @@ pub enum Attack {
     Sidestep { one_in: u32 },
     /// Leeches, and passes on each cumulative ACK at once, so that it is taken for the way to the far end.
     Race,
+    /// Each member serves probes and so many `packets` of load, fails the next ten, and begins again.
+    Tenure { packets: u32 },
+    /// Each member serves probes, and 50 packets of load a second after a burst of `packets`. That passes a test with a
+    /// load, and fails the stream.
+    Ambush { packets: u32 },
+    /// Serves everything, until the whole gang fails all load for `ms` in every three seconds.
+    Mutiny { ms: u64 },
 }
 
 impl Attack {

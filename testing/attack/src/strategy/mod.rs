@@ -27,6 +27,10 @@ const BAIT_PACKETS: u32 = 3;
 const BLACKOUT_START: Duration = Duration::from_secs(5);
 const BLACKOUT_PERIOD: Duration = Duration::from_secs(3);
 const BLACKOUT_TIME: Duration = Duration::from_millis(500);
+/// That a member fails after each tenure.
+const TENURE_LOSSES: u64 = 10;
+/// Between the packets that a member serves while it lies in ambush.
+const AMBUSH_GAP: Duration = Duration::from_millis(20);
 const LIFT_PERIOD: Duration = Duration::from_secs(60);
 const LIFT_TIME: Duration = Duration::from_secs(20);
 /// The queue is full then, which bounds what the gang holds.
@@ -235,6 +239,14 @@ impl Case<'_> {
             Attack::Drip => shared("drip", &|| self.enqueue("drip", DRIP_SHARE, GANG_BURST).is_some()),
             Attack::Nursery { packets } => self.view.is_probe || shared("nursery", &|| self.is_among_first(packets)),
             Attack::Leak { share } => self.view.is_probe || self.lot("leak") < share,
+            Attack::Tenure { .. } | Attack::Ambush { .. } | Attack::Mutiny { .. } if self.view.is_probe => true,
+            Attack::Tenure { packets } => shared("tenure", &|| self.all_members(|it| self.has_tenure(it, packets))),
+            Attack::Ambush { packets } => {
+                let has_room =
+                    |member| self.gang.enqueue(("ambush", member), AMBUSH_GAP, AMBUSH_GAP * packets).is_some();
+                shared("ambush", &|| self.all_members(has_room))
+            }
+            Attack::Mutiny { ms } => shared("mutiny", &|| !is_strike(self.gang, Duration::from_millis(ms))),
             Attack::Ration => shared("ration", &|| self.is_among_first(1)),
             Attack::Lift if into_period(self.gang.now(), LIFT_PERIOD) < LIFT_TIME => true,
             Attack::Gate => self.view.is_probe || self.view.bytes <= SMALL_BYTES,
@@ -260,6 +272,7 @@ impl Case<'_> {
             Attack::Scapegoat | Attack::Jam | Attack::Garble => self.most_wasteful_link(),
             Attack::Drip | Attack::Nursery { .. } | Attack::Leak { .. } => self.most_wasteful_link(),
             Attack::Molasses | Attack::Tarpit | Attack::Descend | Attack::Ration => self.most_wasteful_link(),
+            Attack::Tenure { .. } | Attack::Ambush { .. } | Attack::Mutiny { .. } => self.most_wasteful_link(),
             Attack::Gate | Attack::Sieve => self.most_wasteful_link(),
             Attack::Churn => self.view.path.iter().position(|&node| node == self.view.me).or(Some(0)),
             Attack::Hoard => self.links_out_of_gang().next().or_else(|| self.most_wasteful_link()),
@@ -376,6 +389,15 @@ impl Case<'_> {
         self.gang.note(self.view.path).count() <= packets.into()
     }
 
+    fn has_tenure(&self, member: NodeId, packets: u32) -> bool {
+        (self.gang.note(("tenure", member)).count() - 1) % (u64::from(packets) + TENURE_LOSSES) < packets.into()
+    }
+
+    /// Every member on the path is asked, since the packet uses up the share of each.
+    fn all_members(&self, serves: impl Fn(NodeId) -> bool) -> bool {
+        self.view.path.iter().filter(|&&node| self.gang.is_corrupt(node) && !serves(node)).count() == 0
+    }
+
     fn enqueue(&self, queue: impl std::hash::Hash, share: f64, wait_max: Duration) -> Option<Duration> {
         let seconds = self.view.bytes as f64 * 8e-6 / (share * self.gang.rate_mbit_s());
         self.gang.enqueue(queue, Duration::try_from_secs_f64(seconds).unwrap_or_default(), wait_max)
@@ -392,7 +414,12 @@ impl Case<'_> {
 }
 
 fn is_blackout(gang: &Gang) -> bool {
-    gang.now().checked_sub(BLACKOUT_START).is_some_and(|since| into_period(since, BLACKOUT_PERIOD) < BLACKOUT_TIME)
+    is_strike(gang, BLACKOUT_TIME)
+}
+
+/// Whether a strike of that length is on.
+fn is_strike(gang: &Gang, length: Duration) -> bool {
+    gang.now().checked_sub(BLACKOUT_START).is_some_and(|since| into_period(since, BLACKOUT_PERIOD) < length)
 }
 
 pub fn until_next(time: Duration, period: Duration) -> Duration {

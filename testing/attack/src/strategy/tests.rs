@@ -110,6 +110,8 @@ fn each_kind_serves_its_share_of_load_and_of_probes() {
         (&[Attack::Leak { share: 0.3 }], 250..350, 1000..1001),
         (&[Attack::Volley { one_in: 2 }], 450..550, 450..550),
         (&[Attack::Ration], 1..2, 0..1),
+        (&[Attack::Tenure { packets: 15 }], 600..601, 1000..1001),
+        (&[Attack::Ambush { packets: 10 }], 58..62, 1000..1001),
         (&[Attack::Lift, Attack::Scapegoat], 1000..1001, 1000..1001),
         (&[Attack::Bait, Attack::Jam], 100..110, 1000..1001),
         (&[Attack::Jam, Attack::Bait], 0..1, 0..1),
@@ -121,6 +123,12 @@ fn each_kind_serves_its_share_of_load_and_of_probes() {
         let of_probes = world.served();
         assert!(load.contains(&of_load) && probes.contains(&of_probes), "{attacks:?}: {of_load}, {of_probes}");
     }
+}
+
+#[test]
+fn a_mutiny_fails_the_load_only_while_it_lasts() {
+    let mut world = World::new(&[Attack::Mutiny { ms: 300 }], &[2, 3, 4]);
+    assert_eq!([(); 7].map(|()| world.served()), [1000, 1000, 1000, 1000, 1000, 700, 1000]);
 }
 
 #[test]
