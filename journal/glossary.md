@@ -171,6 +171,7 @@ These are the kinds that the documents name most. [attack.rs](../testing/faults/
 | `scapegoat` | agrees with the other corrupt relays, the *gang*, to fail every packet where that wastes most of the search |
 | `groom`, `blackout` | fails routes on which an honest relay follows a corrupt one; the second also swallows everything for half a second in three |
 | `bait`, `drip`, `nursery`, `leak` | serves enough to look good: probes and a tenth of the rate, a quarter of it, a path's first packets, or a random share |
+| `tenure`, `ambush`, `mutiny` | earns trust and then spends it: fails ten packets after each run of good ones, fails more than a light load, or fails all load with the whole gang for a moment in every three seconds |
 | `gate`, `sieve` | serves only small packets, or only those without detours |
 | `slander` | holds acknowledgements, and shows the time on an honest link |
 | `lend` | passes for a quick, narrow path while the stream is spread: it carries each round's first chunk, and `per_s` more each second |

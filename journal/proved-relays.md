@@ -79,3 +79,5 @@ A wrong guess: holding parity up against the backlog was to break the loop. It s
 2. Until then, compare the two losses only once both have samples, and drop the peak when proved lanes lose more.
 3. Trace the scouts' starvation, and shorten the start: the first honest path takes up to 4 s.
 4. Put `turncoat` and `blackout` into every screen. These two had only the kinds that were to gain.
+
+[The prototype](patches/proved-relays.patch) is a patch against 81ae1b62. Its measured settings came from the environment, and were written in as defaults afterwards.

@@ -30,8 +30,6 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
 | stop | [replaced members elect if a config goes back too](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | [a limit of the design](../../docs/promises.md#limits-of-screes-design); what they accept can be salvaged |
-| stop | a node on `[::]` is deaf to IPv4 under `bindv6only=1` | **none** | `IPV6_V6ONLY` is left to the host; not tried |
-| stop | a late port forward keeps QUIC out | **none** | redials from the same ports keep the gateway's dead entries alive; not tried |
 | stop | [a move while the sender is away, or of all members at once, passes for a lost site](../planned-moves.md) | **none** | `scree reset-reader` ends it |
 | stop | [a salvage refuses messages whose successors are pruned, and uses no parity](../salvage.md) | **none** | |
 | stop | [gateways on the earlier library are refused](earlier-gateways-stop-at-the-new-leases.md) if displaced, or without a mark; **new with a fix** | `test_a_lone_gateway_that_gives_no_done_through...` | serving them could skip commands |
@@ -94,9 +92,9 @@ Older ones:
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used` | [tried](gaps-on-slow-paths.md); what helps one path harms another |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
-| [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls far behind among flooders, or once the machines that carry it are lost | `machines_of_one_core_keep_up_among_flooders`; none for the second, which showed only on real machines | tried; the entry lists what is left |
+| [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls far behind among flooders, or once the machines that carry it are lost | **none**: both now show only on real machines | [floods are shed](../shedding-floods.md), which mends the first in simulation |
 | [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause_on_every_seed` | partly mended; the rest is a cold search |
-| [S2](s2-gang-slows-a-refill.md) | a gang that delays packets still slows a refill on about one seed in ten | **none** that fails | mended on the others |
+| [S2](s2-gang-slows-a-refill.md) | a refill still waits for each packet that a gang delays | **none** that fails | eased by a larger credit |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_scheduled_mode` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
