@@ -6,6 +6,10 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 ## Open
 
 Worst first: **4 losses, 9 wrong answers and 4 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+
+[A patch](../patches/five-open-finds.patch) against 2db2f0ad has fixes and tests for five of these: a salvage's order and its loose files, the named pipe, a closed Python client's descriptors,
+and the unseen takeover under `scree read --exec`. It is not merged, since only its own tests have run, and one of those was changed afterwards. Its option `--stream ID` needs another name, since
+several streams will want that one.
 What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
 
 | kind | bug | test | next |
