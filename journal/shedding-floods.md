@@ -29,3 +29,16 @@ only 10 a second beyond those that were invited.
 
 Dials from one port kept alive a NAT's decision from before a port was forwarded. Pausing them for its timeout would slow every link's return, and a socket for each dial could use up the
 descriptors. So without TCP, from the eighth silent dial on, one in four leaves from a spare port that all dials share for 10 s. A first test passed without that: a relay's own datagram can open a NAT that keeps its port.
+
+## At the full rate
+
+c8e918b0 and then 06839f46, in turn on an otherwise idle virtual machine of 32 cores, without LTO. The second also has all the fixes of format 6. No run had a violation.
+
+    bench/audit --seed SEED 'field --attack flood --seconds 15' 'field --seconds 20'
+
+| p99, ms | 51201 | 51202 | 51203 |
+|---|---|---|---|
+| `field --attack flood` | 388, 184 | 123, 110 | 355, 160 |
+| `field` | 84.1, 88.4 | 76.1, 76.9 | 94.8, 76.1 |
+
+**The aim of 120 ms among flooders is missed** on two seeds. Both builds take 23 to 23.5 cores there, the flooders' included.

@@ -169,7 +169,7 @@ While the search is on, a redraw now keeps the relays that have passed a trial o
 100 machines took about a minute and a half to start. If 1,000 take 11 minutes, they cost about 190 core-hours before the first message, and 17 for each minute after it.
 
 **Fewer machines do worse.** Simulated without flooders, ten machines of one core save only 1,000 to 1,900 of 4,000 messages a second, at 5ae2a426 as now. Thirty hold 10,000 a second, and 6,500 with flooders.
-That last case is `machines_of_one_core_keep_up_among_flooders`, which is expected to fail.
+That last case is `machines_of_one_core_keep_up_among_flooders`, which passes since [floods are shed](shedding-floods.md).
 
 ## Wrong guesses
 

@@ -20,4 +20,4 @@ Waiting 1.5 s was worse, at about 30%. So was a first window that opens step by 
 
 ## Test
 
-`tests/open_bugs/paths/link-of-20-kbit-carries-next-to-nothing.py` is still expected to fail, though it does so only in some runs.
+`tests/open_bugs/paths/link-of-20-kbit-carries-next-to-nothing.py` is still expected to fail. Its check of the share failed only in some runs, which a strict expected failure cannot bear. So it now also demands a first message within 30 s. Nobody else has checked that change.

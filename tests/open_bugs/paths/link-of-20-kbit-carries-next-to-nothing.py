@@ -24,8 +24,9 @@ results = side_by_side(
     * 3
 )
 shares = sorted(result["share"] for result in results)
+late = sum(result["first"] is None or result["first"] > 30 for result in results)
 conclude(
-    shares[1] < 28,
-    "a third of the link (28% at the very least) after the warm-up, in two runs of three",
+    shares[1] < 28 or late >= 2,
+    "a first message within 30 s, and a third of the link (28% at the very least) after the warm-up, in two runs of three",
     f"{shares} percent, and the first message after {[result['first'] for result in results]} s",
 )

@@ -9,8 +9,6 @@ use std::time::{Duration, Instant};
 use scree_base::RateLimit;
 use scree_mesh::limits::{INVITED_FRAMES_MAX, PING_GAP_MIN};
 
-use crate::peer::sockets::Purpose;
-
 /// Pings, with room for floods and beacons beside them.
 const ON_A_CALL: RateLimit<Instant> =
     RateLimit::new(Duration::from_millis(PING_GAP_MIN.as_millis() as u64 * 5 / 8), 128);
@@ -29,8 +27,8 @@ pub(crate) struct FrameBudget {
 }
 
 impl FrameBudget {
-    pub fn new(purpose: Purpose) -> FrameBudget {
-        let uninvited = if purpose == Purpose::Dial { ON_A_DIAL } else { ON_A_CALL };
+    pub fn new(is_dial: bool) -> FrameBudget {
+        let uninvited = if is_dial { ON_A_DIAL } else { ON_A_CALL };
         FrameBudget { uninvited, invited: 0, frames: 0, shed_until: None }
     }
 

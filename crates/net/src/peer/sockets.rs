@@ -154,7 +154,7 @@ impl Peer {
             {
                 self.budgets.remove(oldest);
             }
-            self.budgets.push((purpose, FrameBudget::new(purpose)));
+            self.budgets.push((purpose, FrameBudget::new(purpose == Purpose::Dial)));
         }
         self.budgets.iter_mut().find(|(other, _)| *other == purpose).map(|(_, budget)| budget)
     }
