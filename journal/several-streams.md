@@ -1,7 +1,6 @@
 # Several streams over one mesh
 
-No result could come back, and a command waited behind everything: 17 to 29 s beside a file of 50 MB on a line of 20 Mbit/s. This entry covers the
-foundations. They run in the simulator. **The daemon still hosts `main` alone, and no user can declare a stream yet.**
+No result could come back, and a command waited behind everything: 17 to 29 s beside a file of 50 MB on a line of 20 Mbit/s.
 
 ## The design
 
@@ -61,30 +60,43 @@ Commands went on `main` at 100 a second, on a calm mesh of 12 relays, for 15 s o
 No packet went in the scheduled mode. **The target of 100 ms above the p99 alone is missed.** The likely cause, which was not traced, is that bulk
 that has left keeps its place: the line lost 1 to 2% of the packets, and one run of bytes is delivered in order.
 
-## The daemon, as a patch
+## The daemon
 
-[This patch](patches/streams-in-the-daemon.patch), against 9cbfc506, hosts several streams between single ends: `streams` in `topology.json`, `[endpoint.streams.NAME]`, the field `stream` and its echo,
-`scree receipt verify --stream`, a status and a drain that cover every stream that the site hosts, and a fence that closes every intake. Each stream
-gets a copy of the config with its own folders, so the code that opens and watches `main` serves it unchanged. Groups and TLS are refused.
+Each stream gets a copy of the config with its own folders, so the code that opens and watches `main` serves it unchanged.
 
-On real processes, an independent check found the API's refusals right. Four streams kept their messages through corrupt relays, kills and pauses on one
-seed, but the lab's power cuts and empty disks reached only `main`'s folders. Beside a burst on a shared line of 20 Mbit/s, commands had a p99 of 1,243
-and 436 ms in two tries, against 164 and 126 alone. With the burst going the other way it was 145 against 126.
+A first version was held back, because a status of 0 did not mean that any disk may go: a site whose config left out a stream knew nothing of it, and
+called itself well while the far site had that stream's only copy.
 
-It is not merged, since a status of 0 does not yet mean that any disk may go. **A site whose config leaves out a stream knows nothing of it,** and calls
-itself well while the far end has that stream's only copy. `backup`, `reinstate`, `salvage` and `check` see only `main` too.
+**Each site says how many streams it knows of.** If the numbers are equal, and each of this site's streams is well, the sites know the same ones.
+
+| Option | Why not |
+|---|---|
+| Count the frames of unknown streams | Their absence proves nothing. They come every 500 ms at best, and a status is asked for right after a start |
+| A question and an answer, as items | Every fresh status would wake the receiver's router, in meshes with `main` alone too. A drain asks no fresh status |
+| `main`'s answer waits for a round trip in each other stream | Twice the wait, and no status for `main` alone |
+| A byte before `main`'s status | Built. The longest status has exactly the 544 bytes that relays allow |
+| **Seven spare bits of its first byte** | Chosen. With `main` alone nothing changes on the wire, and the count arrives with the very answer that it qualifies |
+
+**A stream's folders lie inside `main`'s,** as `stream-NAME` in the data folder and in the anchor. The first version had them beside `main`'s, where the
+systemd unit cannot write, and where "replace the disk", "restore the backup" and the lab's faults missed them. Inside, each such step covers all
+streams. The folders are also the site's memory: one that the config does not name is a finding, even if both configs leave it out. They are made
+empty if the config puts the stream on another volume.
+
+**Each stream opens on its own thread, and tries again.** A start waits 500 ms for the first tries. One that is not open answers `UNAVAILABLE`.
+
+**Only `main`'s dismissal fences the site.** The first version left the mesh when any stream was dismissed. But a stream whose anchor alone is lost is
+dismissed too, and took `main` down with it. A twin can take a further stream only after its `main` has joined the far site, which the first
+machine's `main` then hears. The other streams are then retired, which also ends their counts and reads.
+
+**Each stream has its own order to drain,** in its own anchor. A site's drain gives it to all that it sends.
 
 ## What is next
 
-1. **Finish single ends.** Have each site report the streams that it hears of and does not host (`Carrier::strays` counts their frames). Give the
-   commands, both libraries, the metrics, the page, the rights, Kafka and the lab's disk faults a stream, and generate the Python messages again. One
-   stream's unreadable folder must not keep `main` from starting, nor its growth fill `main`'s disk, and neither has a test. Only `main` gets the
-   farewell at a stop, and the checks of the anchor's room go by the site and not by the role. Nothing adds a stream to a mesh that exists.
-2. **Commands beside bulk.** Bound the bulk that has left by what the path delivers in a round trip, or deliver the lanes apart. Then measure the
+1. **Commands beside bulk.** Bound the bulk that has left by what the path delivers in a round trip, or deliver the lanes apart. Then measure the
    fallback modes, the cost of idle streams, and the full rate.
-3. **Groups.** The carrier ignores a further stream's `Lead`, and a follower's mesh endpoint would keep such a stream's items. Decide how all streams
+2. **Groups.** The carrier ignores a further stream's `Lead`, and a follower's mesh endpoint would keep such a stream's items. Decide how all streams
    get one leader, and bind each connection between members to its stream's id.
-4. **Evidence on the way back.** Only the site `sender` audits, and `mode/absence.rs` expects only that site to miss the other.
-5. **A site that is resumed from a snapshot of its memory** can send other data at the same offsets. An item of a stream is tied to its secret session,
+3. **Evidence on the way back.** Only the site `sender` audits, and `mode/absence.rs` expects only that site to miss the other.
+4. **A site that is resumed from a snapshot of its memory** can send other data at the same offsets. An item of a stream is tied to its secret session,
    but a status frame is not. If relays shift the items' bounds, a producer's payload could pass for one. Key the digest with the ends' shared secret.
-6. A new root key must sign the declarations again. The stops' texts say "sender" for the role. Then tunnels.
+5. A new root key must sign the declarations again. The stops' texts say "sender" for the role. Then tunnels.

@@ -346,6 +346,7 @@ impl Feed {
             after: after.clone(),
             fencing_token: token.into(),
             done_earlier,
+            stream: self.request.stream.clone(),
         }
     }
 
@@ -368,7 +369,7 @@ impl Feed {
 pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, Status> {
     let (mut client, mut warned) = (ReceiverClient::new(screened(channel.into())), None);
     loop {
-        match within(silence::WAIT_MIN, client.describe(DescribeRequest {})).await {
+        match within(silence::WAIT_MIN, client.describe(DescribeRequest::default())).await {
             Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
             outcome => return outcome,
         }
@@ -402,7 +403,7 @@ async fn try_confirm(
     };
     let deadline = Instant::now() + SUCCESSOR_WAIT_MAX;
     loop {
-        let poll = client.poll(PollRequest { reader: request.reader.clone(), heartbeat: false });
+        let poll = client.poll(PollRequest { reader: request.reader.clone(), ..PollRequest::default() });
         match within(ANSWER_WAIT_MAX, poll).await {
             Ok(answer) if answer.confirmed_through >= request.position => return Ok(()),
             Ok(answer) if answer.is_leased && Instant::now() < deadline => tokio::time::sleep(RETRY_GAP).await,

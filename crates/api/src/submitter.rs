@@ -348,7 +348,14 @@ impl Submitter {
             attributes.extend(drafts.iter_mut().map(|draft| draft.attributes.take().map(|it| *it).unwrap_or_default()));
         }
         let payloads = drafts.into_iter().map(|draft| draft.payload).collect();
-        SubmitRequest { producer: self.name.clone(), first_seq, payloads, after: None, attributes, positions_from }
+        SubmitRequest {
+            producer: self.name.clone(),
+            first_seq,
+            payloads,
+            attributes,
+            positions_from,
+            ..SubmitRequest::default()
+        }
     }
 }
 

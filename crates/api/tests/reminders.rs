@@ -24,7 +24,7 @@ impl Receiver for Recorder {
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>> {
         self.0.send(request.into_inner()).unwrap();
-        Ok(Response::new(ConfirmResponse {}))
+        Ok(Response::new(ConfirmResponse::default()))
     }
 
     async fn reset_reader(&self, _: Request<ResetReaderRequest>) -> Result<Response<ResetReaderResponse>> {

@@ -45,6 +45,23 @@ pub fn unwrap(item: &mut Rope) -> Result<Option<Header>, Malformed> {
     Ok(Some(header))
 }
 
+/// `main`'s status has no byte to spare. It begins with the tag of an option, whose other seven bits count the site's
+/// further streams.
+pub fn add_count(streams: u8, status: Bytes) -> Bytes {
+    with_first(status, |first| first | (streams - 1).min(u8::MAX >> 1) << 1)
+}
+
+pub fn take_count(status: Bytes) -> (u8, Bytes) {
+    (1 + status.first().map_or(0, |first| first >> 1), with_first(status, |first| first & 1))
+}
+
+fn with_first(status: Bytes, change: impl Fn(u8) -> u8) -> Bytes {
+    match status.split_first() {
+        Some((&first, rest)) if change(first) != first => [&[change(first)], rest].concat().into(),
+        _ => status,
+    }
+}
+
 fn digest_of(id: StreamId, status: &[u8]) -> ShortDigest {
     Digest::of(&[&id.0, status].concat()).short()
 }

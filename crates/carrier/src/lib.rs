@@ -21,6 +21,7 @@ pub struct Carrier {
     /// From stream 1 on.
     ids: Vec<StreamId>,
     strays: u64,
+    far_streams: Option<u8>,
 }
 
 #[derive(Debug)]
@@ -62,11 +63,20 @@ impl Carrier {
     pub fn sort(&mut self, event: Event) -> Option<Delivery> {
         let delivery = match event {
             Event::Item(item) => self.sort_item(item),
-            Event::Status(status) => Some(Delivery::Stream(0, Input::Status(status))),
+            Event::Status(status) => {
+                let (count, status) = frame::take_count(status);
+                self.far_streams = Some(count);
+                Some(Delivery::Stream(0, Input::Status(status)))
+            }
             Event::Convicted(conviction) => Some(Delivery::Convicted(conviction)),
         };
         self.strays += u64::from(delivery.is_none());
         delivery
+    }
+
+    /// How many streams the far site knows of, by the last status of `main` that was sorted.
+    pub fn far_streams(&self) -> Option<u8> {
+        self.far_streams
     }
 
     /// How many frames were malformed, or of streams that this site does not have.

@@ -5,7 +5,7 @@ use scree_base::{Flow, Instant, Lane, PerLane, Rope};
 use scree_mesh::MeshEndpoint;
 use scree_stream::{MeshCall, StreamId};
 
-use crate::frame::{Header, wrap, wrap_status};
+use crate::frame::{Header, add_count, wrap, wrap_status};
 
 /// One stream's way into the mesh. It has no state, so each stream's thread can keep a copy.
 #[derive(Clone, Copy, Debug)]
@@ -14,20 +14,27 @@ pub struct Port {
     id: Option<StreamId>,
     /// For the items of each of the stream's own lanes, which keep their order.
     flows: PerLane<Flow>,
+    /// How many the site knows of. Only `main` tells the far site.
+    streams: u8,
 }
 
 impl Port {
     pub const MAIN: Port = Port::new(0, None, Lane::Live);
 
+    /// For `main` at a site that knows of this many streams, whether or not it hosts them. See [`crate::Carrier::far_streams`].
+    pub const fn main_among(streams: u8) -> Port {
+        Port { streams, ..Port::MAIN }
+    }
+
     /// `class` is the lane for all but the stream's backfills.
     pub(crate) const fn new(index: u8, id: Option<StreamId>, class: Lane) -> Port {
         let flows = [Flow { lane: class, number: 2 * index }, Flow { lane: Lane::Bulk, number: 2 * index + 1 }];
-        Port { id, flows: PerLane(flows) }
+        Port { id, flows: PerLane(flows), streams: 1 }
     }
 
     /// Calls must be made in the order in which the stream gave them.
     pub fn apply(self, call: MeshCall, mesh_endpoint: &mut MeshEndpoint, now: Instant) {
-        let Port { id, flows } = self;
+        let Port { id, flows, streams } = self;
         match (call, id) {
             (MeshCall::Send { lane, item, payload_bytes }, _) => {
                 mesh_endpoint.send_in(flows[lane], self.frame(item), payload_bytes);
@@ -35,7 +42,7 @@ impl Port {
             (MeshCall::SendIfIdle(lane, item), _) => mesh_endpoint.send_if_idle(flows[lane], self.frame(item)),
             (MeshCall::Clear, _) => mesh_endpoint.clear(&flows.0),
             (MeshCall::ClearBulk, _) => mesh_endpoint.clear(&[flows[Lane::Bulk]]),
-            (MeshCall::SetStatus(status), None) => mesh_endpoint.set_status(status),
+            (MeshCall::SetStatus(status), None) => mesh_endpoint.set_status(add_count(streams, status)),
             (MeshCall::Join(session), None) => mesh_endpoint.join(session),
             (MeshCall::Lead(term), None) => mesh_endpoint.lead(now, term),
             (MeshCall::Follow, None) => mesh_endpoint.follow(now),

@@ -106,13 +106,13 @@ fn a_frame_reaches_only_the_stream_with_its_id_however_the_sites_number_theirs()
     let mut pair = Pair::new();
     let ports = [1, 2, 3].map(|number| pair.carriers[0].add(id(number), Lane::Live).unwrap());
     [3, 1].into_iter().for_each(|number| _ = pair.carriers[1].add(id(number), Lane::Bulk).unwrap());
-    for (port, name) in [Port::MAIN].into_iter().chain(ports).zip(["main", "one", "two", "three"]) {
+    for (port, name) in [Port::MAIN].into_iter().chain(ports).zip(["\0main", "one", "two", "three"]) {
         pair.send(port, Lane::Live, name);
         pair.call(0, port, MeshCall::SetStatus(name.into()));
     }
     send_note(&mut pair.endpoints[0], "cases".into());
     let [_, seen] = pair.run(300);
-    let expected = ["0 main", "0 status main", "1 status three", "1 three", "2 one", "2 status one", "note cases"];
+    let expected = ["0 \0main", "0 status \0main", "1 status three", "1 three", "2 one", "2 status one", "note cases"];
     assert_eq!((sorted(seen), pair.carriers[1].strays()), (expected.map(String::from).into(), 2));
 }
 
@@ -184,6 +184,17 @@ fn a_status_that_is_cut_short_or_made_of_two_is_a_stray() {
                 [&own, &later, &other].contains(&&item)
             );
         }
+    }
+}
+
+#[test]
+fn mains_status_tells_the_far_site_how_many_streams_there_are() {
+    let mut carrier = Carrier::default();
+    for (count, first) in [(1, 0), (3, 1), (1, 1), (8, 0)] {
+        let sent = Bytes::from(vec![first, 7]);
+        let delivery = carrier.sort(Event::Status(frame::add_count(count, sent.clone())));
+        assert!(matches!(delivery, Some(Delivery::Stream(0, Input::Status(status))) if status == sent));
+        assert_eq!(carrier.far_streams(), Some(count));
     }
 }
 

@@ -13,11 +13,13 @@ mod finding;
 mod folders;
 mod gauge;
 mod grpc;
+mod hosted;
 mod intake_switch;
 mod kafka;
 mod lag;
 mod leadership;
 mod member;
+mod opener;
 mod papers;
 mod receiving;
 mod sending;
@@ -38,19 +40,21 @@ use scree_mesh::MeshEndpoint;
 use scree_net::{Handle, Identity, Network};
 use scree_node::courier::Courier;
 use scree_node::{Config, config, reload};
-use scree_stream::{Receiver, Sender, Stop, Store};
-use tonic::service::Routes;
+use scree_stream::{Receiver, Sender, Stop};
 
 use self::admin::Admin;
-use self::admin::salvage::Entrance;
 use self::driver::{Driver, Role};
 pub use self::folders::data::{
     anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor, make_units_anchor,
 };
 pub use self::folders::rehearsal::{rehearse_start, starts_as_member};
 pub use self::folders::shown_stop::last_shown_stop;
+pub use self::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config};
 use self::folders::{OpenLone, data, rehearsal, upgrade};
-use self::intake_switch::IntakeSwitch;
+pub use self::opener::LockFolders;
+use self::opener::Opener;
+pub use self::admin::site_status::STREAM_FINDINGS;
+use self::hosted::{Hosted, Open, Service};
 use self::kafka::Kafka;
 use self::member::{Joining, Parts};
 use self::papers::Papers;
@@ -59,26 +63,26 @@ use self::site::exclusions::Exclusions;
 use self::site::peers::Peers;
 use self::stream::{Site, Stream};
 use self::watch::Watch;
-pub use self::watch::{Finding, Group, Health, Summary, VERDICT_WAIT_MAX, warning};
+pub use self::watch::{Finding, Group, Health, StreamSummary, Summary, VERDICT_WAIT_MAX, warning};
 use crate::access::{Guests, Handles, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.
 const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
-/// has recovered its log and listens on all its addresses.
+/// has recovered `main`'s log and listens on all its addresses. `lock_folders` is for the other streams.
 pub fn run_endpoint(
     config: &Config,
     identity: Identity,
     network: impl Network,
     courier: Courier,
-    [disk, anchor]: [Arc<dyn Disk>; 2],
+    ([disk, anchor], lock_folders): ([Arc<dyn Disk>; 2], LockFolders),
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     if identity.charter.is_group(config.node) {
         tracing::warn!("this endpoint must catch up alone first; restart it once it has, to join its group");
     }
-    run(Start { config, identity, courier, disk, anchor: Some(anchor), joining: None }, network, on_ready)
+    run(Start { config, identity, courier, disk, anchor: Some(anchor), lock_folders, joining: None }, network, on_ready)
 }
 
 /// The same for a member of a group, which opens its anchor itself. While `is_isolated` says so, it and its peers are
@@ -95,7 +99,8 @@ pub fn run_member(
     let address = config.group_address(&identity.charter).context("the charter names no group")?;
     let socket = config::bind(address, "the other members")?;
     let joining = Some(Joining { peers: Peers::new(is_isolated), key: identity.key.clone(), socket });
-    run(Start { config, identity, courier, disk, anchor: None, joining }, network, on_ready)
+    let lock_folders = Arc::new(lock_folders);
+    run(Start { config, identity, courier, disk, anchor: None, lock_folders, joining }, network, on_ready)
 }
 
 /// A lone end brings its anchor, and a member its peers.
@@ -105,24 +110,26 @@ struct Start<'a> {
     courier: Courier,
     disk: Arc<dyn Disk>,
     anchor: Option<Arc<dyn Disk>>,
+    lock_folders: LockFolders,
     joining: Option<Joining>,
 }
 
 fn run(start: Start, network: impl Network, on_ready: impl FnOnce()) -> Result<()> {
     if start.config.node.end() == NodeId::SENDER {
-        serve(start, network, Sender::open, grpc::sender::service, on_ready)
+        serve(start, network, Sender::open, Service::sending, on_ready)
     } else {
-        serve(start, network, Receiver::open, |driver, store, _| grpc::receiver::service(driver, store), on_ready)
+        serve(start, network, Receiver::open, Service::receiving, on_ready)
     }
 }
 
 fn serve<R: Role>(
-    Start { config, identity, courier, disk, anchor, joining }: Start,
+    Start { config, identity, courier, disk, anchor, lock_folders, joining }: Start,
     network: impl Network,
     open_lone: OpenLone<R::End>,
-    service: fn(Arc<Driver<R>>, Store, Arc<IntakeSwitch>) -> Routes,
+    service: fn(&Stream<R>, &Site) -> Service,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
+    let (hosted, carrier, planned) = Hosted::plan(config, &identity)?;
     let papers = Papers::new(config, identity.charter.clone(), disk.clone(), anchor.clone())?;
     let mesh = site::mesh::open(config, &identity, network, joining.is_some())?;
     let peers = joining.as_ref().map(|joining| joining.peers.clone());
@@ -131,12 +138,20 @@ fn serve<R: Role>(
     roster.iter().try_for_each(|_| rehearsal::retire_former_anchor(config, &identity, &*disk, &*anchor))?;
     let (folders, has_room) = ([disk.clone(), anchor.clone()], upgrade::has_spare_room(config, anchor_path(config)?));
     let exclusions = Exclusions::start(folders, has_room, mesh.handle(), peers.clone(), papers.labels.subscribe())?;
-    let (mesh_endpoint, clock) = (mesh.handle(), mesh.clock());
-    let site =
-        Site { config, identity: &identity, papers: &papers, mesh_endpoint, clock, peers: peers.clone(), roster };
-    let Stream::<R> { driver, store, lasting_disk } = Stream::start(&site, [disk, anchor], open_lone)?;
-    let api = service(driver.clone(), store.clone(), papers.intake.clone());
-    let kafka = Kafka::open(config, driver.clone(), peers.clone(), lasting_disk, store.log().clone())?;
+    let (hosted, clock) = (Arc::new(hosted), mesh.clock());
+    let site = Site {
+        config,
+        identity: &identity,
+        papers: &papers,
+        mesh_endpoint: mesh.handle(),
+        port: hosted.main_port(),
+        clock,
+        peers: peers.clone(),
+        roster,
+    };
+    let main = Stream::<R>::start(&site, [disk, anchor], open_lone)?;
+    let (service, driver, store) = (service(&main, &site), main.driver.clone(), main.store.clone());
+    let kafka = Kafka::open(config, driver.clone(), peers.clone(), main.lasting_disk.clone(), store.log().clone())?;
     let front_end = kafka.as_ref().map(Kafka::front_end);
 
     let in_session = driver.clone();
@@ -144,7 +159,9 @@ fn serve<R: Role>(
         CasePost::start(&identity.charter, exclusions.clone(), mesh.handle(), move || in_session.session())?;
 
     let (reloaded, stream, mesh_endpoint) = (papers.clone(), driver.clone(), mesh.handle());
+    let others = hosted.clone();
     let reloader = reload::start(config, identity, courier, move |config, identity| {
+        others.reload(&identity);
         reloaded.reload(config, identity, &stream, &mesh_endpoint)
     })?;
     site::mesh::release_once_informed(&reloader, mesh.handle(), peers)?;
@@ -158,32 +175,39 @@ fn serve<R: Role>(
         store.log().clone(),
         config,
     )?;
-    let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
-    let api = watch.add_grpc_services(api)?;
-    let admin = Admin::new(watch.clone(), driver.clone(), exclusions.clone(), papers.clone());
-    let salvage = Entrance {
-        driver: driver.clone(),
-        store: store.clone(),
-        intake: papers.intake.clone(),
-        kafka: front_end.clone(),
-    };
+    let routes = admin::stream::routes(&main, watch.clone(), papers.intake.clone(), front_end.clone());
+    hosted.set_main(Open { service, watch: watch.clone(), routes });
+    let (node, endpoint, access) = (config.node, config.endpoint()?, papers.access.clone());
+    let api = watch.add_grpc_services(grpc::services(hosted.clone()))?;
+    let admin = Admin::new(watch.clone(), hosted.clone(), driver.clone(), exclusions.clone(), papers.clone());
     let (for_clients, for_operators) =
-        ((access.clone(), Guests::of_api(node.end())), (access.clone(), Guests::of_admin()));
+        ((access.clone(), Guests::of_api(node.end(), hosted.has_several())), (access.clone(), Guests::of_admin()));
+    let first_contact = || member::await_first_contact(driver.clone());
+    let operators = service::start(endpoint.admin, ("operators", 1), for_operators, |listener| {
+        let routes = admin.routes(reloader.clone(), front_end.as_ref().and_then(|it| it.coordinator().cloned()));
+        first_contact().then(|()| for_admins(listener, routes))
+    })?;
+    let opener = Opener {
+        hosted: hosted.clone(),
+        lock_folders,
+        papers: papers.clone(),
+        mesh_endpoint: mesh.handle(),
+        clock,
+        exclusions: exclusions.clone(),
+        reloader,
+        operators: operators.first().clone(),
+    };
+    opener.start(planned)?;
     let (mut entrance, for_kafka, budget) = (None, for_clients.clone(), Arc::<service::Budget>::default());
-    let clients = service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |listener| {
+    let clients = service::start(endpoint.api, ("clients", R::CLIENT_THREADS), for_clients, |listener| {
         entrance = Some(listener.admitted.clone());
         service::grpc(listener, api, budget.clone())
     })?;
     let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api, budget)).transpose()?;
-    let first_contact = || member::await_first_contact(driver.clone());
-    let operators = service::start(config.admin, ("operators", 1), for_operators, |listener| {
-        let routes = admin.routes(store.clone(), reloader, front_end.as_ref().and_then(|it| it.coordinator().cloned()));
-        first_contact().then(|()| for_admins(listener, routes.merge(salvage.routes())))
-    })?;
     let serving = kafka_clients.iter().chain([&clients]).flat_map(|threads| threads.handles().0.to_vec());
     let watching = watch.clone().run(mesh.handle(), Handles(serving.collect()));
     operators.first().spawn(first_contact().then(|()| watching));
-    operators.first().spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
+    operators.first().spawn(leave_mesh_once_fenced(driver.clone(), hosted.clone(), mesh.handle()));
     operators.first().spawn(watch.clone().follow_readers(store));
     if let Some(joining) = joining {
         let (driver, exclusions, mesh_endpoint) = (driver.clone(), exclusions.clone(), mesh.handle());
@@ -192,15 +216,12 @@ fn serve<R: Role>(
             operators.first().clone(),
         )?;
     } else {
-        receiving::farewell::leave_before_termination(driver.clone())?;
+        receiving::farewell::leave_before_termination(config, hosted.clone())?;
     }
     let scheme = if access.is_some() { "https" } else { "http" };
-    tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
+    tracing::info!(api = %endpoint.api, admin = %format_args!("{scheme}://{}", endpoint.admin), "serving");
     on_ready();
-    site::mesh::run(mesh, &exclusions, &case_post, |events, packet_gap| {
-        driver.set_packet_gap(packet_gap);
-        driver.handle_events(events);
-    })?;
+    site::mesh::run(mesh, carrier, &exclusions, &case_post, &hosted)?;
     // Only a fenced endpoint gets here. It stays to tell its clients and its operator why.
     loop {
         std::thread::park();
@@ -209,13 +230,16 @@ fn serve<R: Role>(
 
 /// Relays cannot tell a fenced endpoint from its successor, whose links and packets it would otherwise go on taking.
 /// A member leaves only for this term, since an operator may overrule the stop while it runs.
-async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, mesh: Handle<MeshEndpoint>) {
+async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, hosted: Arc<Hosted>, mesh: Handle<MeshEndpoint>) {
     loop {
         // Under the lock, so that this cannot come after the start of the next term.
         driver.inspect(|role, _| match role.leadership() {
             it if !it.report().stop.is_some_and(Stop::is_dismissal) => {}
             it if it.seated.member().is_some() => mesh.call(MeshEndpoint::follow),
-            _ => mesh.stop(),
+            _ => {
+                hosted.fence();
+                mesh.stop();
+            }
         });
         tokio::time::sleep(STATE_CHECK_GAP).await;
     }

@@ -20,11 +20,13 @@ use crate::papers::Papers;
 use crate::site::peers::Peers;
 
 /// What a stream uses of its site.
+#[derive(Clone)]
 pub struct Site<'a> {
     pub config: &'a Config,
     pub identity: &'a Identity,
     pub papers: &'a Papers,
     pub mesh_endpoint: Handle<MeshEndpoint>,
+    pub port: Port,
     pub clock: Clock,
     /// Both are `None` at a lone end.
     pub peers: Option<Arc<Peers>>,
@@ -62,7 +64,7 @@ impl<R: Role> Stream<R> {
         site.papers.note_again();
         flush::start(endpoint.data.clone(), store.log().clone())?;
         let role = R::new(Leadership::new(config.node, seated, site.peers.clone()), &endpoint.stream);
-        let driver = Driver::start(role, &store, (site.mesh_endpoint.clone(), Port::MAIN), site.clock)?;
+        let driver = Driver::start(role, &store, (site.mesh_endpoint.clone(), site.port), site.clock)?;
         if let Some((anchor, driver)) = upgraded_anchor.zip(Some(driver.clone())) {
             let epoch = move || driver.inspect(|role, _| role.leadership().seated.first_recovery_epoch());
             upgrade::note_groups_epoch(anchor, epoch)?;

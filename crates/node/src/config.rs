@@ -8,9 +8,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
 use scree_base::NodeId;
+use scree_stream::{Declaration, Role, STREAMS_MAX, Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::{KafkaConfig, address, input, layout};
+use crate::{KafkaConfig, StreamConfig, address, input, layout};
 
 /// A smaller number is meant in another unit. A larger one fills the disk, since segments are written in advance.
 const SEGMENT_BYTES: RangeInclusive<u64> = 1 << 10..=4 << 30;
@@ -59,7 +60,10 @@ pub struct EndpointConfig {
     // See journal/kafka.md.
     pub kafka: Option<KafkaConfig>,
     #[serde(default)]
-    pub stream: scree_stream::Settings,
+    pub stream: Settings,
+    /// Those beside `main`, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub streams: BTreeMap<String, StreamConfig>,
     #[serde(default)]
     pub mesh: scree_mesh::Settings,
 }
@@ -157,6 +161,7 @@ impl Config {
                 ("anchor", new.anchor != old.anchor),
                 ("[endpoint.kafka]", new.kafka != old.kafka),
                 ("[endpoint.stream]", new.stream != old.stream),
+                ("[endpoint.streams]", new.streams != old.streams),
                 ("[endpoint.mesh]", new.mesh != old.mesh),
             ]);
         }
@@ -169,6 +174,11 @@ impl Config {
 
     pub fn endpoint(&self) -> Result<&EndpointConfig> {
         self.endpoint.as_ref().with_context(|| format!("{} is not an endpoint", self.node))
+    }
+
+    /// What this site does in the stream that the config describes, which is `main` unless it was derived for another.
+    pub fn role(&self) -> Result<Role> {
+        Ok(self.endpoint()?.stream.role_of(self.node))
     }
 
     fn check_addresses(&self) -> Result<()> {
@@ -199,22 +209,34 @@ impl EndpointConfig {
     }
 
     fn check(&self) -> Result<()> {
-        let stream = &self.stream;
-        let has_window = stream.window_messages.min(stream.window_bytes) > 0;
-        ensure!(has_window, "a window of 0 takes no message: raise window_messages and window_bytes");
-        let (least, most) = SEGMENT_BYTES.into_inner();
-        ensure!(SEGMENT_BYTES.contains(&stream.segment_bytes), "segment_bytes must be from {least} to {most}");
-        // Nobody would confirm under such a name, so nothing would ever be pruned.
-        if let Some(name) = stream.readers.iter().find(|name| name.is_empty() || name.trim() != *name) {
-            bail!("the name {name:?} in `readers` is empty or has stray white space");
+        check_stream(&self.stream)?;
+        ensure!(self.streams.len() < STREAMS_MAX, "a site has at most {STREAMS_MAX} streams, main included");
+        for (name, own) in &self.streams {
+            Declaration::check_name(name)?;
+            check_stream(&own.stream).with_context(|| format!("in [endpoint.streams.{name}.stream]"))?;
         }
         self.kafka.iter().try_for_each(KafkaConfig::check).context("in [endpoint.kafka]")
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let tls = self.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_ca]);
-        tls.chain([&mut self.data]).chain(&mut self.anchor)
+        let streams = self.streams.values_mut();
+        let streams =
+            streams.flat_map(|it| [&mut it.declaration].into_iter().chain(&mut it.data).chain(&mut it.anchor));
+        tls.chain([&mut self.data]).chain(&mut self.anchor).chain(streams)
     }
+}
+
+fn check_stream(stream: &Settings) -> Result<()> {
+    let has_window = stream.window_messages.min(stream.window_bytes) > 0;
+    ensure!(has_window, "a window of 0 takes no message: raise window_messages and window_bytes");
+    let (least, most) = SEGMENT_BYTES.into_inner();
+    ensure!(SEGMENT_BYTES.contains(&stream.segment_bytes), "segment_bytes must be from {least} to {most}");
+    // Nobody would confirm under such a name, so nothing would ever be pruned.
+    if let Some(name) = stream.readers.iter().find(|name| name.is_empty() || name.trim() != *name) {
+        bail!("the name {name:?} in `readers` is empty or has stray white space");
+    }
+    Ok(())
 }
 
 /// The parser quotes the line. That is left out unless it is a setting, since the file may be a secret key.

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use scree_base::NodeId;
+use scree_stream::Declaration;
 
 pub const ROOT_SECRET: &str = "root.key";
 pub const ROOT_PUBLIC: &str = "root.pub";
@@ -15,6 +16,23 @@ pub const CHARTER: &str = "charter";
 /// In an endpoint's folder, if the operator has named the nodes.
 pub const LABELS: &str = "labels.json";
 pub const DATA: &str = "data";
+const STREAM_PREFIX: &str = "stream-";
+
+/// In an endpoint's folder.
+pub fn declaration(stream: &str) -> String {
+    format!("{stream}.stream")
+}
+
+/// A further stream has this folder inside `main`'s data folder, and inside its anchor. If the config puts the stream
+/// elsewhere they stay empty, and still show that the site has had it.
+pub fn stream_folder(of_main: &Path, stream: &str) -> PathBuf {
+    of_main.join(format!("{STREAM_PREFIX}{stream}"))
+}
+
+/// The stream that a folder with this name belongs to.
+pub fn stream_of(name: &str) -> Option<&str> {
+    name.strip_prefix(STREAM_PREFIX).filter(|stream| Declaration::check_name(stream).is_ok())
+}
 
 pub fn config_path(dir: &Path, node: NodeId) -> PathBuf {
     dir.join(node.to_string()).join(CONFIG)

@@ -33,9 +33,11 @@ pub mod publisher;
 pub mod reload;
 mod roll_call;
 mod standing;
+mod streams_config;
 mod undigested;
 
 pub use config::{Config, EndpointConfig, TlsConfig};
 pub use kafka_config::KafkaConfig;
 pub use layout::{config_path, data_path, key_path, root_key_path};
 pub use standing::Standing;
+pub use streams_config::{Class, PlannedStream, StreamConfig};

@@ -5,13 +5,15 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{Authority, NodeId, PublicKeys, Seat, SecretKey};
+use scree_base::{Authority, NodeId, PublicKeys, Seat, SecretKey, encode};
 use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::layout::{
-    CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path,
+    CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path, stream_folder,
+    stream_of,
 };
 use scree_node::membership::{CharterFiles, FOUNDING_SERIAL, Member, OfflineCa, Roster, write_public_files};
-use scree_node::{Config, EndpointConfig, folder, key_file, output, published};
+use scree_node::{Config, EndpointConfig, StreamConfig, folder, key_file, output, published};
+use scree_stream::{Declaration, STREAMS_MAX};
 
 use crate::Plan;
 
@@ -39,8 +41,10 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     ensure_absent(dir, [ROOT_SECRET, ROOT_PUBLIC, ROSTER].map(|name| dir.join(name)).into_iter().chain(of_nodes))?;
     for data in plan.apis.keys().map(|&node| data_path(dir, node)) {
         let names = folder::list(&data)?;
-        ensure_absent(dir, names.iter().map(|name| data.join(name)).filter(|file| !file.is_dir()))?;
+        let is_data = |it: &PathBuf| !it.is_dir() || it.file_name().and_then(|it| stream_of(it.to_str()?)).is_some();
+        ensure_absent(dir, names.iter().map(|name| data.join(name)).filter(is_data))?;
     }
+    let declarations = draw_declarations(plan)?;
     let member = |(node, key)| {
         let peer_address = plan.peer_addresses.get(&node).copied();
         (node, Member { peer_address, ..Member::new(plan.addresses[&node], key) })
@@ -63,10 +67,18 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
     key_file::write_public(&root_key_path(dir), &root.public().signing)?;
     OfflineCa::found(dir, &roster)?;
-    Founding { dir, plan, root, authority }.write_nodes(plan.nodes())?;
+    let founding = Founding { dir, plan, root, authority };
+    founding.write_nodes(plan.nodes())?;
     found_stream(dir, rand::random())?;
+    declarations.into_iter().try_for_each(|declaration| founding.found_declared(declaration))?;
     sync_nodes(dir, plan)?;
     Ok(roster)
+}
+
+fn draw_declarations(plan: &Plan) -> Result<Vec<Declaration>> {
+    ensure!(plan.streams.len() < STREAMS_MAX, "a mesh has at most {STREAMS_MAX} streams, main included");
+    ensure!(plan.streams.is_empty() || plan.peer_addresses.is_empty(), "`streams` cannot be used with groups yet");
+    plan.streams.iter().map(|(name, it)| Ok(Declaration::draw(name, it.from, &mut rand::rng())?)).collect()
 }
 
 fn sync_nodes(dir: &Path, plan: &Plan) -> Result<()> {
@@ -142,6 +154,17 @@ impl Founding<'_> {
         })
     }
 
+    fn found_declared(&self, declaration: Declaration) -> Result<()> {
+        let (name, signed) = (&declaration.name, encode(&self.root.sign(declaration.clone())));
+        let prepare = |node| {
+            let config = Config::load(&config_path(self.dir, node))?;
+            output::put_new(&config.endpoint()?.streams[name].declaration, &signed)?;
+            scree_endpoint::lock_data(&stream_folder(&config.endpoint()?.data, name))
+        };
+        let disks = [prepare(NodeId::SENDER)?, prepare(NodeId::RECEIVER)?];
+        scree_stream::found_declared(disks, &declaration).with_context(|| format!("cannot start the stream {name}"))
+    }
+
     fn write_node(&self, node: NodeId, files: &CharterFiles) -> Result<()> {
         let plan = self.plan;
         let endpoint = (!node.is_relay()).then(|| EndpointConfig {
@@ -153,6 +176,11 @@ impl Founding<'_> {
             tls: None,
             kafka: None,
             stream: plan.stream.clone(),
+            streams: plan
+                .streams
+                .iter()
+                .map(|(name, it)| (name.clone(), StreamConfig::new(name, it.class, plan.stream.clone())))
+                .collect(),
             mesh: plan.mesh.clone(),
         });
         let config = Config::new(node, plan.addresses[&node], endpoint);

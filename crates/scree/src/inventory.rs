@@ -117,7 +117,7 @@ impl Inventory {
         all.extend(stages.iter().flat_map(|stage| stage.iter().copied().circular_tuple_windows::<(_, _)>()));
         let links = BTreeSet::from_iter(all.into_iter().filter(|(a, b)| a != b).map(|(a, b)| (a.min(b), a.max(b))));
         let Inventory { labels, hosts, relays, members: [members, _] } = self;
-        Ok(TopologyFile { relays, members, hosts, labels, links: Vec::from_iter(links) })
+        Ok(TopologyFile { relays, members, hosts, labels, streams: Default::default(), links: Vec::from_iter(links) })
     }
 
     fn stages(&self, route: &[Vec<String>]) -> Result<Vec<Vec<NodeId>>> {

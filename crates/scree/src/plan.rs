@@ -28,6 +28,8 @@ pub struct Plan {
     /// Where each member of a group listens for the others. A lone end has none.
     pub peer_addresses: BTreeMap<NodeId, SocketAddr>,
     pub stream: scree_stream::Settings,
+    /// Beside `main`. Each has the settings of `stream`.
+    pub streams: BTreeMap<String, scree_node::PlannedStream>,
     pub mesh: scree_mesh::Settings,
 }
 
@@ -79,7 +81,7 @@ impl Plan {
     }
 
     fn without_addresses(topology: Topology) -> Plan {
-        let (labels, addresses, apis, admins, peer_addresses, stream, mesh) = Default::default();
-        Plan { topology, labels, addresses, apis, admins, peer_addresses, stream, mesh }
+        let (labels, addresses, apis, admins, peer_addresses, stream, streams, mesh) = Default::default();
+        Plan { topology, labels, addresses, apis, admins, peer_addresses, stream, streams, mesh }
     }
 }

@@ -40,16 +40,22 @@ pub enum BadDeclaration {
 impl Declaration {
     /// Draws a new id. None is ever used for a second stream, even under the same name.
     pub fn draw(name: &str, from: NodeId, rng: &mut impl Rng) -> Result<Declaration, BadDeclaration> {
-        let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_'));
-        if !is_plain || !name.starts_with(char::is_lowercase) || name.len() > NAME_BYTES_MAX || name == MAIN {
-            return Err(BadDeclaration::Name(name.to_owned()));
-        }
+        Declaration::check_name(name)?;
         if from.is_relay() || from != from.end() {
             return Err(BadDeclaration::From(from));
         }
         let mut id = StreamId(rng.random());
         id.0[..ID_MARK.len()].copy_from_slice(ID_MARK);
         Ok(Declaration { name: name.to_owned(), id, from })
+    }
+
+    /// A name that passes can stand in a path, an address, a right and a topic as it is.
+    pub fn check_name(name: &str) -> Result<(), BadDeclaration> {
+        let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_'));
+        if !is_plain || !name.starts_with(char::is_lowercase) || name.len() > NAME_BYTES_MAX || name == MAIN {
+            return Err(BadDeclaration::Name(name.to_owned()));
+        }
+        Ok(())
     }
 }
 

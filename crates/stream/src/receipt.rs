@@ -56,6 +56,11 @@ pub fn verify_receipt_of(name: &str, mut bytes: &[u8], root: &PublicKey) -> Resu
     receipt.verify(&certificate.keys.signing).map_err(|_| BadReceipt::BadSignature)
 }
 
+/// What a receipt as producers get it claims. That holds once it has been verified.
+pub fn signing_site(mut bytes: &[u8]) -> Result<NodeId, Malformed> {
+    Signed::<Certificate>::deserialize(&mut bytes).map(|it| it.unverified().node.end()).map_err(|_| Malformed)
+}
+
 pub fn self_contained(
     certificate: &Signed<Certificate>,
     receipt: &Verified<Receipt>,

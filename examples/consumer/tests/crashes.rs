@@ -175,6 +175,7 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
             let identity = config.identity()?;
             let (mut wire, folders) = (Tcp::new(config.listen()?, &identity)?, scree_endpoint::lock_folders(&config)?);
             let courier = Courier::beside(&mut wire, config.listen, Direct)?;
+            let folders = (folders, std::sync::Arc::new(scree_endpoint::lock_folders) as _);
             scree_endpoint::run_endpoint(&config, identity, wire, courier, folders, || ready.send(()).unwrap())
         });
         is_ready.recv().unwrap_or_else(|_| thread.join().unwrap().unwrap());

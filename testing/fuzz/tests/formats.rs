@@ -30,6 +30,14 @@ fn the_longest_statuses_fit_the_mesh_endpoint() {
     assert!(lengths.iter().all(|&length| length <= STATUS_BYTES_MAX));
 }
 
+/// The carrier keeps the number of streams in the other bits.
+#[test]
+fn a_status_begins_with_0_or_1() {
+    let [mut senders, mut receivers] = [encode(&fullest(decode::<SenderStatus>)), encode(&fullest(decode::<ReceiverStatus>))];
+    (senders[0], receivers[0]) = (2, 2);
+    assert!(decode::<SenderStatus>(&senders).is_err() && decode::<ReceiverStatus>(&receivers).is_err());
+}
+
 /// A byte of 1 makes each option `Some`, also one that is added later. The longest variants are left to the caller.
 fn fullest<T>(decode: impl Fn(&[u8]) -> Result<T, Malformed>) -> T {
     (0..2 * STATUS_BYTES_MAX).find_map(|length| decode(&vec![1; length]).ok()).unwrap()

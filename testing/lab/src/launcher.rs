@@ -61,13 +61,14 @@ pub struct Retention {
     pub keep_bytes: Option<u64>,
 }
 
-/// What a mesh can do without. It can be read from a topology file, which has only the labels.
+/// What a mesh can do without. It can be read from a topology file, which has only the labels and the streams.
 #[derive(Default, serde::Deserialize)]
 #[serde(default)]
 pub struct Extras {
     #[serde(skip)]
     pub mesh: Settings,
     pub labels: scree_base::Labels,
+    pub streams: std::collections::BTreeMap<String, scree_node::PlannedStream>,
 }
 
 /// What a node listens for. A relay has only its links, and only a group's member has peers.
@@ -95,7 +96,7 @@ impl Mesh {
         members: Members,
         dir: &Path,
         retention: &Retention,
-        Extras { mesh, labels }: Extras,
+        Extras { mesh, labels, streams }: Extras,
         has_kafka: bool,
     ) -> Result<Mesh> {
         // The launcher and the injector hold a few files for each node.
@@ -106,7 +107,7 @@ impl Mesh {
             Service::Links if is_kernel_network => Ok(kernel::address(node)),
             _ => ports.reserve(),
         })?;
-        let plan = scree::Plan { mesh, labels, ..plan };
+        let plan = scree::Plan { mesh, labels, streams, ..plan };
         scree::init(&dir, &plan)?;
         write_topology(&dir, topology, members)?;
         let kafka = has_kafka.then(|| kafka::configure(&dir, members, || ports.reserve())).transpose()?;
@@ -189,6 +190,7 @@ impl Retention {
             apis: addresses(Service::Api)?,
             admins: addresses(Service::Admin)?,
             peer_addresses: addresses(Service::Peers)?,
+            streams: Default::default(),
             stream: scree_stream::Settings { window_messages, keep_bytes, segment_bytes, ..usual },
             mesh: Default::default(),
         })

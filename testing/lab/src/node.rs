@@ -96,17 +96,24 @@ fn serve(
         board.add(Gauge::Starts, 1);
         return Ok(mesh.run(|_, _| {})?);
     };
-    let volatile = |folder, path: &Path| -> Result<Arc<dyn Disk>> {
-        Ok(Arc::new(VolatileDisk::new(folder, Undo::beside(path))?.slowed_by(board.clone())))
+    let (gauges, slowing) = (board.clone(), board.clone());
+    let volatile = move |folder, path: &Path| -> Result<Arc<dyn Disk>> {
+        Ok(Arc::new(VolatileDisk::new(folder, Undo::beside(path))?.slowed_by(slowing.clone())))
     };
-    let (disk, on_ready) = (volatile(Folder::lock(&endpoint.data)?, &endpoint.data)?, || board.add(Gauge::Starts, 1));
+    let on_ready = || gauges.add(Gauge::Starts, 1);
     if identity.charter.is_group(args.node) {
-        let board = board.clone();
+        let disk = volatile(Folder::lock(&endpoint.data)?, &endpoint.data)?;
         let is_isolated = move || board.get(Gauge::Isolated) != 0;
         return scree_endpoint::run_member(config, identity, network, courier, disk, is_isolated, on_ready);
     }
-    let anchor = volatile(lock_anchor(config, &disk)?, &anchor_path(config)?)?;
-    scree_endpoint::run_endpoint(config, identity, network, courier, [disk, anchor], on_ready)
+    let lock_folders = move |config: &Config| {
+        let data = &config.endpoint()?.data;
+        let disk = volatile(Folder::lock(data)?, data)?;
+        let anchor = volatile(lock_anchor(config, &disk)?, &anchor_path(config)?)?;
+        Ok([disk, anchor])
+    };
+    let folders = (lock_folders(config)?, Arc::new(lock_folders) as _);
+    scree_endpoint::run_endpoint(config, identity, network, courier, folders, on_ready)
 }
 
 /// For comparing the two. All nodes inherit the variable from whatever started the lab.

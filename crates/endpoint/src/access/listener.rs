@@ -126,11 +126,13 @@ impl GuardedListener {
 }
 
 impl Guests {
-    pub fn of_api(node: NodeId) -> Guests {
-        let (useful_rights, tls_unsent_bytes_max): (&[_], _) = if node == NodeId::SENDER {
-            (&[Right::Submit("")], PRODUCERS_UNSENT_BYTES_MAX)
-        } else {
-            (&[Right::Read, Right::Confirm(""), Right::Admin], UNSENT_BYTES_MAX as usize)
+    /// A site with several streams may have clients of either kind.
+    pub fn of_api(node: NodeId, has_several_streams: bool) -> Guests {
+        const RIGHTS: &[Right] = &[Right::Submit(""), Right::Read, Right::Confirm(""), Right::Admin];
+        let (useful_rights, tls_unsent_bytes_max) = match node {
+            _ if has_several_streams => (RIGHTS, UNSENT_BYTES_MAX as usize),
+            NodeId::SENDER => (&RIGHTS[..1], PRODUCERS_UNSENT_BYTES_MAX),
+            _ => (&RIGHTS[1..], UNSENT_BYTES_MAX as usize),
         };
         let files = files_max();
         let [connections, refusals] =
@@ -284,7 +286,7 @@ impl Client {
             Some(access) => {
                 let (mut stream, pass) = access.admit(stream, guests.protocol, &has_greeted).await?;
                 stream.get_mut().1.set_buffer_limit(Some(guests.tls_unsent_bytes_max));
-                (Box::pin(stream), Rights::Of(pass), TLS_BYTES + guests.tls_unsent_bytes_max)
+                (Box::pin(stream), Rights::Of { pass, stream: None }, TLS_BYTES + guests.tls_unsent_bytes_max)
             }
             None => (Box::pin(stream), Rights::All, 0),
         };
@@ -312,7 +314,7 @@ impl Client {
 
     /// Once its pass is withdrawn, not another byte goes either way.
     fn stream(&mut self, context: &Context) -> io::Result<Pin<&mut dyn Duplex>> {
-        if let Rights::Of(pass) = &self.rights {
+        if let Rights::Of { pass, .. } = &self.rights {
             self.task.get_or_insert_with(|| pass.add_task()).register(context.waker());
             if pass.withdrawn.load(Ordering::Relaxed) {
                 return Err(ErrorKind::ConnectionAborted.into());

@@ -9,7 +9,7 @@ use rcgen::{
 };
 use scree_node::{expiry, output, pem_file};
 
-use super::{Right, policy};
+use super::policy;
 
 const AUTHORITY: &str = "ca";
 const AUTHORITY_DAYS: u32 = 20 * 365;
@@ -23,12 +23,13 @@ pub fn found(dir: &Path) -> Result<()> {
     write(dir, AUTHORITY, &key, &params.self_signed(&key)?.pem())
 }
 
-/// Writes `NAME.crt` and `NAME.key`, for an endpoint at `hosts` or a client with `rights`. Returns the serial number.
-pub fn issue(dir: &Path, name: &str, hosts: &[String], rights: &[Right], days: u32) -> Result<String> {
+/// Writes `NAME.crt` and `NAME.key`, for an endpoint at `hosts` or a client with `rights`, each a
+/// [`super::Right::uri`]. Returns the serial number.
+pub fn issue(dir: &Path, name: &str, hosts: &[String], rights: &[String], days: u32) -> Result<String> {
     ensure!(hosts.is_empty() != rights.is_empty(), "give an endpoint its hosts, or a client its rights");
     let mut params = params(name, hosts.to_vec(), days)?;
     for right in rights {
-        let uri = right.to_string().try_into().with_context(|| format!("{right} is not all ASCII"))?;
+        let uri = right.clone().try_into().with_context(|| format!("{right} is not all ASCII"))?;
         params.subject_alt_names.push(SanType::URI(uri));
     }
     params.extended_key_usages = vec![if hosts.is_empty() { ClientAuth } else { ServerAuth }];

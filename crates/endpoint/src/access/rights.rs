@@ -3,8 +3,12 @@
 use std::fmt;
 use std::sync::Arc;
 
+use scree_stream::MAIN;
+
 use super::{Holder, Pass};
 use crate::call_error::{CallError, Cause};
+
+const IN_STREAM: &str = "scree:stream:";
 
 #[derive(Clone, Copy)]
 pub enum Right<'a> {
@@ -23,30 +27,40 @@ pub enum Right<'a> {
 pub(crate) enum Rights {
     /// Without TLS, whoever can reach the address.
     All,
-    Of(Arc<Pass>),
+    Of {
+        pass: Arc<Pass>,
+        /// That the call is for, unless it is `main`.
+        stream: Option<Arc<str>>,
+    },
 }
 
 impl Rights {
+    /// For a call that names this stream. No right in one stream counts in another.
+    pub fn in_stream(self, name: &str) -> Rights {
+        let Rights::Of { pass, .. } = self else { return self };
+        Rights::Of { pass, stream: (!name.is_empty() && name != MAIN).then(|| name.into()) }
+    }
+
     /// Whether a call that gives no name may come from this reader. An operator's `*` does not make it one.
     pub fn may_be_reader(&self, name: &str) -> bool {
-        let (Rights::Of(pass), right) = (self, Right::Confirm(name)) else { return false };
-        pass.credential.uris.contains(&right.to_string())
+        let (Rights::Of { pass, stream }, right) = (self, Right::Confirm(name)) else { return false };
+        pass.credential.uris.contains(&right.uri(stream.as_deref()))
             || (self.require(right).is_ok() && !self.has_any(Right::Admin))
     }
 
-    /// Whether it has this right, under whatever name. `right` comes with an empty one.
+    /// Whether it has this right, under whatever name and in whichever stream. `right` comes with an empty name.
     pub fn has_any(&self, right: Right) -> bool {
-        let Rights::Of(pass) = self else { return true };
-        let kind = right.to_string();
-        pass.credential
-            .uris
-            .iter()
-            .any(|uri| right.is_granted_by(uri) || (kind.ends_with(':') && uri.starts_with(&kind)))
+        let Rights::Of { pass, .. } = self else { return true };
+        pass.credential.uris.iter().any(|uri| {
+            let stream = uri.strip_prefix(IN_STREAM).and_then(|rest| rest.split([':', '*']).next());
+            let kind = right.uri(stream);
+            right.is_granted_by(uri, stream) || (kind.ends_with(':') && uri.starts_with(&kind))
+        })
     }
 
     /// As whom it is counted, at an address that is of use to those with one of these rights.
     pub fn holder(&self, useful: &[Right]) -> Holder {
-        let Rights::Of(pass) = self else { return Holder::Anybody };
+        let Rights::Of { pass, .. } = self else { return Holder::Anybody };
         let certificate = format!("{} {}", pass.credential.serial, pass.credential.name).into();
         if useful.iter().any(|&right| self.has_any(right)) {
             Holder::Entitled(certificate)
@@ -57,9 +71,11 @@ impl Rights {
 
     pub fn require(&self, right: Right) -> Result<(), CallError> {
         match self {
-            Rights::Of(pass) if !pass.credential.uris.iter().any(|uri| right.is_granted_by(uri)) => {
+            Rights::Of { pass, stream }
+                if !pass.credential.uris.iter().any(|uri| right.is_granted_by(uri, stream.as_deref())) =>
+            {
                 // Cut short, since the client chose the name and gRPC carries errors in headers of a few KiB.
-                let (name, right) = (&pass.credential.name, right.to_string());
+                let (name, right) = (&pass.credential.name, right.uri(stream.as_deref()));
                 Err(Cause::Forbidden.with(format!("the certificate {name} lacks {right:.300}")))
             }
             _ => Ok(()),
@@ -72,30 +88,30 @@ impl fmt::Display for Rights {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Rights::All => f.write_str("anybody, without TLS"),
-            Rights::Of(pass) => write!(f, "{}, serial {}", pass.credential.name, pass.credential.serial),
+            Rights::Of { pass, .. } => write!(f, "{}, serial {}", pass.credential.name, pass.credential.serial),
         }
     }
 }
 
 impl Right<'_> {
-    /// A `*` at the end stands for any rest.
-    fn is_granted_by(self, uri: &str) -> bool {
-        let wanted = self.to_string();
-        uri == wanted
-            || matches!(self, Right::Watch) && Right::Admin.is_granted_by(uri)
-            || uri.strip_suffix('*').is_some_and(|start| start.starts_with("scree:") && wanted.starts_with(start))
-    }
-}
-
-impl fmt::Display for Right<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+    /// In the stream of that name, or else in `main`. An operator's rights are for the whole site.
+    pub fn uri(self, stream: Option<&str>) -> String {
+        let start = stream.map_or("scree:".to_owned(), |stream| format!("{IN_STREAM}{stream}:"));
         match self {
-            Right::Submit(producer) => write!(f, "scree:submit:{producer}"),
-            Right::Read => f.write_str("scree:read"),
-            Right::Confirm(reader) => write!(f, "scree:confirm:{reader}"),
-            Right::Watch => f.write_str("scree:watch"),
-            Right::Admin => f.write_str("scree:admin"),
+            Right::Submit(producer) => format!("{start}submit:{producer}"),
+            Right::Read => format!("{start}read"),
+            Right::Confirm(reader) => format!("{start}confirm:{reader}"),
+            Right::Watch => "scree:watch".to_owned(),
+            Right::Admin => "scree:admin".to_owned(),
         }
+    }
+
+    /// A `*` at the end stands for any rest.
+    fn is_granted_by(self, uri: &str, stream: Option<&str>) -> bool {
+        let wanted = self.uri(stream);
+        uri == wanted
+            || matches!(self, Right::Watch) && Right::Admin.is_granted_by(uri, stream)
+            || uri.strip_suffix('*').is_some_and(|start| start.starts_with("scree:") && wanted.starts_with(start))
     }
 }
 
@@ -116,7 +132,22 @@ mod tests {
             ("scree:watch", Right::Admin, false),
             ("scree:admin", Right::Watch, true),
         ] {
-            assert_eq!(right.is_granted_by(uri), granted, "{uri} and {right}");
+            assert_eq!(right.is_granted_by(uri, None), granted, "{uri} and {}", right.uri(None));
+        }
+    }
+
+    #[test]
+    fn a_right_in_one_stream_counts_in_no_other() {
+        for (uri, right, granted) in [
+            ("scree:read", Right::Read, [true, false, false]),
+            ("scree:submit:*", Right::Submit("plant"), [true, false, false]),
+            ("scree:stream:log:read", Right::Read, [false, true, false]),
+            ("scree:stream:log:*", Right::Confirm("scada"), [false, true, false]),
+            ("scree:stream:*", Right::Submit("plant"), [false, true, true]),
+            ("scree:stream:*", Right::Admin, [false; 3]),
+            ("scree:admin", Right::Admin, [true; 3]),
+        ] {
+            assert_eq!([None, Some("log"), Some("log-2")].map(|it| right.is_granted_by(uri, it)), granted, "{uri}");
         }
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct Threads {
 }
 
 /// One for each thread that serves connections.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Handles(pub Arc<[Handle]>);
 
 impl Threads {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anyhow::Result;
 use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
@@ -10,22 +11,20 @@ use axum::routing::post;
 
 use super::Failure;
 use super::group::refuse_browsers;
-use crate::driver::{Driver, Role};
-use crate::intake_switch::IntakeSwitch;
 
-pub fn routes<R: Role, S>(intake: Arc<IntakeSwitch>, driver: Arc<Driver<R>>) -> Router<S> {
+type Switch = Arc<dyn Fn(bool) -> Result<()> + Send + Sync>;
+
+/// `switch` is told whether to close, and may block.
+pub fn routes<S>(switch: impl Fn(bool) -> Result<()> + Send + Sync + 'static) -> Router<S> {
     Router::new()
-        .route("/intake/close", post(|state| set_closed::<R>(state, true)))
-        .route("/intake/open", post(|state| set_closed::<R>(state, false)))
+        .route("/intake/close", post(|state| set_closed(state, true)))
+        .route("/intake/open", post(|state| set_closed(state, false)))
         .route_layer(map_request(refuse_browsers))
-        .with_state((intake, driver))
+        .with_state(Arc::new(switch))
 }
 
-async fn set_closed<R: Role>(
-    State((intake, driver)): State<(Arc<IntakeSwitch>, Arc<Driver<R>>)>,
-    is_closed: bool,
-) -> Result<&'static str, Failure> {
-    let outcome = tokio::task::spawn_blocking(move || intake.set_closed(is_closed, &driver)).await;
+async fn set_closed(State(switch): State<Switch>, is_closed: bool) -> Result<&'static str, Failure> {
+    let outcome = tokio::task::spawn_blocking(move || switch(is_closed)).await;
     match outcome.unwrap_or_else(|panic| Err(panic.into())) {
         Ok(()) if is_closed => Ok("takes no new messages\n"),
         Ok(()) => Ok("takes messages\n"),

@@ -7,15 +7,17 @@ mod offsets;
 mod pace;
 mod page;
 mod relays;
-pub mod salvage;
+mod salvage;
+pub mod site_status;
+pub mod stream;
 mod vouch;
 
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Path, RawQuery, State};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -28,21 +30,23 @@ use tokio::sync::Mutex;
 use tokio_stream::{StreamExt, once};
 
 use self::relays::Places;
+use self::site_status::{site_metrics, site_status};
 use super::driver::{Driver, Role};
 use super::papers::Papers;
-use super::watch::{Health, Second, Status, Watch};
+use super::watch::{Health, Look, Status, Watch};
+use crate::hosted::Hosted;
 use crate::site::exclusions::Exclusions;
 
 const INDEX: &str = "\
 /              the live page
-/status        the state of the stream, and what is wrong with it
+/status        the state of the streams, and what is wrong with them
 /status?fresh  the same, once every holder of a copy at both ends has been asked
 /history       rate, waits and window in each second of the last five minutes
 /metrics       for Prometheus
 /livez         200 unless the process is stuck
 /readyz        200 while it serves clients
 /leaderz       200 while clients are to come here, for a load balancer
-/healthz       200 unless the stream is stalled or refusing
+/healthz       200 unless a stream is stalled or refusing
 /relays        counts and standing of the relays, and the routes in use
 /relays/NAME   one relay, with the reason for its standing
 /layout        where those relays lie between the endpoints
@@ -60,10 +64,13 @@ POST /group/overrule[/STOP], /group/allow-plain-clients   what `scree reinstate 
 POST /intake/close, /intake/open                          what `scree drain` sends to the sender
 PUT /salvage                                              what `scree salvage` sends to the sender
 PUT /vouch/FIRST/LAST                                     what `scree vouch` sends
+
+/streams/NAME/status, /history, /intake/..., /salvage and /vouch/... are those of one stream
 ";
 
 pub struct Admin<R> {
     watch: Arc<Watch<R>>,
+    hosted: Arc<Hosted>,
     driver: Arc<Driver<R>>,
     exclusions: Exclusions,
     papers: Papers,
@@ -85,18 +92,20 @@ struct Entry {
 type Failure = (StatusCode, String);
 
 impl<R: Role> Admin<R> {
-    pub fn new(watch: Arc<Watch<R>>, driver: Arc<Driver<R>>, exclusions: Exclusions, papers: Papers) -> Admin<R> {
-        Admin { watch, driver, exclusions, papers, places: Mutex::default() }
+    pub fn new(
+        watch: Arc<Watch<R>>,
+        hosted: Arc<Hosted>,
+        driver: Arc<Driver<R>>,
+        exclusions: Exclusions,
+        papers: Papers,
+    ) -> Admin<R> {
+        Admin { watch, hosted, driver, exclusions, papers, places: Mutex::default() }
     }
 
-    pub fn routes(
-        self,
-        store: scree_stream::Store,
-        reloader: scree_node::reload::Handle,
-        coordinator: Option<Arc<Coordinator>>,
-    ) -> Router {
-        let front = if self.papers.charter().node.end() == NodeId::SENDER {
-            page::routes().merge(intake::routes(self.papers.intake.clone(), self.driver.clone()))
+    pub fn routes(self, reloader: scree_node::reload::Handle, coordinator: Option<Arc<Coordinator>>) -> Router {
+        let (hosted, mains) = (self.hosted.clone(), self.hosted.main().routes.clone());
+        let front = if self.papers.charter().node.end() == NodeId::SENDER || hosted.has_several() {
+            page::routes().merge(intake::routes(move |is_closed| hosted.set_intakes_closed(is_closed)))
         } else {
             page::routes()
         };
@@ -105,9 +114,9 @@ impl<R: Role> Admin<R> {
         let leads = get(async move || verdict(watch.claims_lead(), || "It does not lead.\n".to_owned()));
         let listener = self.watch.clone();
         let publisher = Publisher::new(reloader, Arc::new(move || listener.hears_far_end()));
+        let streams = stream::of_site(&self.hosted);
         let routes = front
             .route("/status", get(Self::status))
-            .route("/history", get(Self::history))
             .route("/metrics", get(Self::metrics))
             .route("/livez", get(Self::live))
             .route("/readyz", get(Self::ready))
@@ -121,33 +130,18 @@ impl<R: Role> Admin<R> {
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
             .merge(group::routes(self.driver.clone(), self.watch.clone()))
-            .merge(vouch::routes(store, self.driver.clone()))
-            .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
+        let routes = routes.merge(streams).fallback_service(mains.fallback(not_found));
         pace::limit(routes.merge(membership::routes(publisher)).merge(offsets::routes(coordinator)))
             .route("/leaderz", leads)
     }
 
-    async fn status(State(admin): State<Arc<Self>>, RawQuery(query): RawQuery) -> Json<Status> {
-        let query = query.unwrap_or_default();
-        let has = |key| query.split('&').any(|pair| pair.split('=').next() == Some(key));
-        if has("fresh") {
-            return Json(admin.watch.fresh_status().await);
-        }
-        let status = admin.watch.status();
-        // A command that only looks for the leader shows its answer to nobody.
-        if !has("unshown") {
-            admin.watch.shown_stop.note(&status.report).await;
-        }
-        Json(status)
-    }
-
-    async fn history(State(admin): State<Arc<Self>>) -> Json<Vec<Second>> {
-        Json(admin.watch.history())
+    async fn status(State(admin): State<Arc<Self>>, query: RawQuery) -> Json<Status> {
+        Json(site_status(&admin.hosted, stream::look_of(query)).await)
     }
 
     async fn metrics(State(admin): State<Arc<Self>>) -> impl IntoResponse {
-        ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], admin.watch.metrics())
+        ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], site_metrics(&admin.hosted).await)
     }
 
     async fn live(State(admin): State<Arc<Self>>) -> Response {
@@ -159,7 +153,7 @@ impl<R: Role> Admin<R> {
     }
 
     async fn healthy(State(admin): State<Arc<Self>>) -> Response {
-        let status = admin.watch.status();
+        let status = site_status(&admin.hosted, Look::Unshown).await;
         verdict(status.summary.health < Health::Critical, || words(&status))
     }
 
@@ -206,6 +200,10 @@ impl Entry {
             evidence: format!("/evidence/{}", exclusion.id()),
         }
     }
+}
+
+async fn not_found(uri: Uri) -> (StatusCode, &'static str) {
+    (StatusCode::NOT_FOUND, if uri.path().starts_with("/streams/") { "this site has no such stream\n" } else { INDEX })
 }
 
 fn verdict(holds: bool, why_not: impl FnOnce() -> String) -> Response {

@@ -4,6 +4,7 @@ pub mod data;
 pub mod flush;
 pub mod rehearsal;
 pub mod shown_stop;
+pub mod streams;
 pub mod upgrade;
 
 use std::sync::Arc;

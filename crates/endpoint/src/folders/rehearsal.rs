@@ -4,11 +4,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use scree_base::{Instant, NodeId};
+use scree_base::Instant;
 use scree_log::{Disk, Overlay};
 use scree_net::Identity;
 use scree_node::{Config, folder, key_file, key_notes};
-use scree_stream::{Machine, OpenError, Receiver, Seated, Sender, is_lone_anchor, retire_if_left_over};
+use scree_stream::{Machine, OpenError, Receiver, Role, Seated, Sender, is_lone_anchor, retire_if_left_over};
 
 use super::data::{anchor_path, is_earlier};
 use crate::folders::OpenLone;
@@ -44,9 +44,9 @@ fn is_too_early(error: &anyhow::Error) -> bool {
 }
 
 fn open_end(config: &Config, identity: &Identity) -> Result<()> {
-    match config.node.end() {
-        NodeId::SENDER => open(config, identity, Sender::open),
-        _ => open(config, identity, Receiver::open),
+    match config.role()? {
+        Role::Sender => open(config, identity, Sender::open),
+        Role::Receiver => open(config, identity, Receiver::open),
     }
 }
 

@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::io::Errno;
-use scree_base::NodeId;
 use scree_log::{Disk, Register, Ring, or_if_gone, replace};
 use scree_node::{Config, folder};
-use scree_stream::ring_bytes_max;
+use scree_stream::{Role, ring_bytes_max};
 
 /// The copies of the anchor's record, either of which makes a folder an anchor.
 const RECORD: [&str; 2] = ["anchor.0", "anchor.1"];
@@ -29,7 +28,7 @@ const SPARE_BYTES: u64 = 64 << 20;
 /// A first upgrade is refused if the sender's ring could not hold a whole window. Any other start only warns, since
 /// sending the backlog may be what makes room.
 pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Result<()> {
-    if config.node.end() != NodeId::SENDER {
+    if config.role()? != Role::Sender {
         return Ok(());
     }
     let (ring, room) =
@@ -51,8 +50,11 @@ pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Resu
 
 /// Tells whether the anchor has room beyond all that the stream can need there.
 pub fn has_spare_room(config: &Config, path: PathBuf) -> Box<dyn Fn() -> bool + Send> {
-    let sender = config.endpoint.as_ref().filter(|_| config.node.end() == NodeId::SENDER);
-    let needed = SPARE_BYTES + sender.map_or(0, |it| ring_bytes_max(&it.stream));
+    let sender = config.endpoint.as_ref().filter(|_| config.role().is_ok_and(|role| role == Role::Sender));
+    // Only their declarations say which of them have a ring here.
+    let others = config.endpoint.iter().flat_map(|it| it.streams.values()).filter(|it| it.anchor.is_none());
+    let rings = sender.map(|it| &it.stream).into_iter().chain(others.map(|it| &it.stream)).map(ring_bytes_max);
+    let needed = rings.fold(SPARE_BYTES, u64::saturating_add);
     Box::new(move || measure(&path).is_ok_and(|(_, room)| room >= needed))
 }
 

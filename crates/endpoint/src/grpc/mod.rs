@@ -1,17 +1,22 @@
 //! The gRPC API. It only translates for the clients' sessions, which hold all of the logic.
 
 mod attributes;
-pub mod receiver;
-pub mod sender;
+mod receiver;
+mod sender;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::{BoxStream, Stream, StreamExt};
 use scree_api::KEEPALIVE_HEADER;
+use scree_api::v1::receiver_server::ReceiverServer;
+use scree_api::v1::sender_server::SenderServer;
+use tonic::service::Routes;
 use tonic::{Code, Request, Status};
 
 use crate::access::Rights;
 use crate::call_error::{CallError, Cause};
+use crate::hosted::Hosted;
 use crate::service::Allowance;
 
 const KEEPALIVE_GAP: Duration = Duration::from_secs(3);
@@ -42,12 +47,17 @@ impl From<Status> for CallError {
     }
 }
 
-fn rights<T>(request: &Request<T>) -> Rights {
-    request.extensions().get::<Rights>().expect("every connection comes through a listener").clone()
+/// Each site serves both, since streams run both ways.
+pub fn services(hosted: Arc<Hosted>) -> Routes {
+    Routes::new(SenderServer::new(sender::Api(hosted.clone()))).add_service(ReceiverServer::new(receiver::Api(hosted)))
 }
 
-fn caller<T>(request: &Request<T>) -> (Rights, Allowance) {
-    (rights(request), request.extensions().get::<Allowance>().cloned().expect("each call is given one"))
+fn rights<T>(request: &Request<T>, stream: &str) -> Rights {
+    request.extensions().get::<Rights>().expect("every connection comes through a listener").clone().in_stream(stream)
+}
+
+fn caller<T>(request: &Request<T>, stream: &str) -> (Rights, Allowance) {
+    (rights(request, stream), request.extensions().get::<Allowance>().cloned().expect("each call is given one"))
 }
 
 fn wants_keepalives<T>(request: &Request<T>) -> bool {

@@ -3,31 +3,25 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use futures_util::stream::{self, BoxStream, StreamExt};
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use scree_api::END_TRAILER;
-use scree_api::v1::receiver_server::{self, ReceiverServer};
+use scree_api::v1::receiver_server;
 use scree_api::v1::{
     self, ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, PollRequest, PollResponse, ReadRequest,
     ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
-use scree_stream::{FencingToken, Message, Seen, ShortDigest, Store};
+use scree_stream::{FencingToken, Message, Seen, ShortDigest};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::metadata::MetadataValue;
-use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
-use super::{attributes, caller, keep_alive, wants_keepalives};
-use crate::driver::Driver;
-use crate::receiving::Receiving;
+use super::{attributes, caller, keep_alive, rights, wants_keepalives};
+use crate::hosted::Hosted;
 use crate::receiving::liveness::Heartbeat;
 use crate::receiving::read::{self, Event};
-use crate::receiving::readers::{Confirmation, Service};
+use crate::receiving::readers::Confirmation;
 
-pub fn service(driver: Arc<Driver<Receiving>>, store: Store) -> Routes {
-    Routes::new(ReceiverServer::new(Api(Service::new(driver, store))))
-}
-
-struct Api(Service);
+pub struct Api(pub Arc<Hosted>);
 
 #[tonic::async_trait]
 impl receiver_server::Receiver for Api {
@@ -36,7 +30,9 @@ impl receiver_server::Receiver for Api {
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
         let keepalive = wants_keepalives(&request).then(|| ReadResponse { is_keepalive: true, ..Default::default() });
         let wants_end_position = request.get_ref().wants_end_position;
-        let events = read::open(&self.0, caller(&request), decode_read(request.into_inner())?).await?;
+        let name = request.get_ref().stream.clone();
+        let events =
+            read::open(self.0.receiving(&name)?, caller(&request, &name), decode_read(request.into_inner())?).await?;
         let mut lease = (String::new(), 0);
         let responses = ReceiverStream::new(events).flat_map(move |event| {
             if let Ok(Event::Lease { token, marks_through, .. }) = &event {
@@ -52,40 +48,49 @@ impl receiver_server::Receiver for Api {
                 event.map_err(Status::from).and_then(encode_event).map(|it| add_token(it, &lease.0, lease.1));
             stream::iter(end.map(Ok).into_iter().chain([response]))
         });
-        let mut response = Response::new(keep_alive(responses, keepalive));
+        let mut response = Response::new(
+            keep_alive(responses, keepalive).map_ok(move |it| ReadResponse { stream: name.clone(), ..it }).boxed(),
+        );
         response.metadata_mut().insert(END_TRAILER, MetadataValue::from_static("follows"));
         Ok(response)
     }
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
-        let rights = super::rights(&request);
-        let ConfirmRequest { reader, position, after, fencing_token, done_earlier } = request.into_inner();
+        let rights = rights(&request, &request.get_ref().stream);
+        let ConfirmRequest { reader, position, after, fencing_token, done_earlier, stream } = request.into_inner();
         let (after, token) = (after.map(decode_mark).transpose()?.map(|it| it.0), decode_token(fencing_token));
-        self.0.confirm(&rights, Confirmation { reader, position, after, token, is_done_earlier: done_earlier }).await?;
-        Ok(Response::new(ConfirmResponse {}))
+        self.0
+            .receiving(&stream)?
+            .confirm(&rights, Confirmation { reader, position, after, token, is_done_earlier: done_earlier })
+            .await?;
+        Ok(Response::new(ConfirmResponse { stream }))
     }
 
     async fn reset_reader(
         &self,
         request: Request<ResetReaderRequest>,
     ) -> Result<Response<ResetReaderResponse>, Status> {
-        let notice = self.0.reset_reader(&super::rights(&request), &request.get_ref().reader).await?;
-        Ok(Response::new(ResetReaderResponse { notice }))
+        let (rights, ResetReaderRequest { reader, stream }) =
+            (rights(&request, &request.get_ref().stream), request.into_inner());
+        let notice = self.0.receiving(&stream)?.reset_reader(&rights, &reader).await?;
+        Ok(Response::new(ResetReaderResponse { notice, stream }))
     }
 
     async fn describe(&self, request: Request<DescribeRequest>) -> Result<Response<DescribeResponse>, Status> {
-        let (first_position, end_position) = self.0.kept_positions(&super::rights(&request)).await?.into_inner();
-        Ok(Response::new(DescribeResponse { first_position, end_position }))
+        let (rights, DescribeRequest { stream }) = (rights(&request, &request.get_ref().stream), request.into_inner());
+        let (first_position, end_position) = self.0.receiving(&stream)?.kept_positions(&rights).await?.into_inner();
+        Ok(Response::new(DescribeResponse { first_position, end_position, stream }))
     }
 
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollResponse>, Status> {
-        let (arrived_at, PollRequest { heartbeat, reader }) = (Instant::now(), request.get_ref());
+        let (arrived_at, PollRequest { heartbeat, reader, stream }) = (Instant::now(), request.get_ref());
         let (heartbeat, confirmed_through, is_leased) =
-            self.0.poll(&super::rights(&request), *heartbeat, reader).await?;
+            self.0.receiving(stream)?.poll(&rights(&request, stream), *heartbeat, reader).await?;
         Ok(Response::new(PollResponse {
             heartbeat: heartbeat.map(|it| encode_heartbeat(it, arrived_at)),
             confirmed_through,
             is_leased,
+            stream: stream.clone(),
         }))
     }
 }

@@ -1,32 +1,27 @@
 //! The service `scree.v1.Sender`.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, BufMut};
-use futures_util::stream::{BoxStream, StreamExt};
+use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use prost::DecodeError;
 use prost::encoding::{DecodeContext, WireType};
-use scree_api::v1::sender_server::{self, SenderServer};
+use scree_api::v1::sender_server;
 use scree_api::v1::{self, SubmitRequest, SubmitResponse};
-use scree_stream::{Bookmark, Placement, Reason, Refusal, Store};
-use tonic::service::Routes;
+use scree_stream::{Bookmark, MAIN, Placement, Reason, Refusal};
 use tonic::{Status, Streaming};
 
 use super::{attributes, caller, keep_alive, wants_keepalives};
-use crate::driver::Driver;
-use crate::intake_switch::IntakeSwitch;
-use crate::sending::Sending;
+use crate::access::Rights;
+use crate::call_error::Cause;
+use crate::hosted::Hosted;
 use crate::sending::submit::{Call, Request, Response, Service, Submitted};
-use crate::service::Bypass;
+use crate::service::{Allowance, Bypass};
 
 /// In one request. Empty ones take two bytes there, and fifty times that once they are decoded.
 const ATTRIBUTES_MAX: usize = 1 << 16;
 
-pub fn service(driver: Arc<Driver<Sending>>, store: Store, intake: Arc<IntakeSwitch>) -> Routes {
-    Routes::new(SenderServer::new(Api(Service { driver, store, intake })))
-}
-
-struct Api(Service);
+pub struct Api(pub Arc<Hosted>);
 
 #[tonic::async_trait]
 impl sender_server::Sender for Api {
@@ -37,10 +32,45 @@ impl sender_server::Sender for Api {
         request: tonic::Request<Streaming<SubmitRequest>>,
     ) -> Result<tonic::Response<Self::SubmitStream>, Status> {
         let keepalive = wants_keepalives(&request).then(|| SubmitResponse { is_keepalive: true, ..Default::default() });
-        let requests = Bypass::decode(&request).map(|request| Ok(decode_request(request?)?));
-        let call = Call::open(self.0.clone(), caller(&request), requests.boxed())?;
-        Ok(tonic::Response::new(keep_alive(call.map(|response| Ok(encode_response(response?))), keepalive)))
+        let (caller, mut requests) = (caller(&request, MAIN), Bypass::decode::<_, Bounded>(&request));
+        let (hosted, named) = (self.0.clone(), Arc::new(OnceLock::<String>::new()));
+        let echo = named.clone();
+        let responses = if hosted.has_several() {
+            // Some clients await the headers before they send the request that chooses the stream.
+            let opened = async move {
+                let Some(first) = requests.next().await.transpose()? else { return Ok(stream::empty().boxed()) };
+                let service = hosted.sending(&first.0.stream)?.clone();
+                let caller = (caller.0.in_stream(&first.0.stream), caller.1);
+                open(service, caller, stream::iter([Ok(first)]).chain(requests).boxed(), hosted, named)
+            };
+            stream::once(opened).try_flatten().boxed()
+        } else {
+            open(hosted.sending(MAIN)?.clone(), caller, requests, hosted, named)?
+        };
+        let add_name = move |response| SubmitResponse { stream: echo.get().cloned().unwrap_or_default(), ..response };
+        Ok(tonic::Response::new(keep_alive(responses, keepalive).map_ok(add_name).boxed()))
     }
+}
+
+/// `named` gets the stream's name as the first request has it. A later one may leave it out.
+fn open(
+    service: Service,
+    caller: (Rights, Allowance),
+    requests: BoxStream<'static, Result<Bounded, Status>>,
+    hosted: Arc<Hosted>,
+    named: Arc<OnceLock<String>>,
+) -> Result<BoxStream<'static, Result<SubmitResponse, Status>>, Status> {
+    let requests = requests.map(move |request| {
+        let request = request?;
+        let name = &request.0.stream;
+        match named.get() {
+            None => _ = hosted.sending(name).map(|_| named.set(name.clone()))?,
+            Some(first) if name.is_empty() || name == first || name == MAIN && first.is_empty() => {}
+            Some(_) => return Err(Cause::BadRequest.with("all requests of one call must name the same stream")),
+        }
+        Ok(decode_request(request)?)
+    });
+    Ok(Call::open(service, caller, requests.boxed())?.map(|response| Ok(encode_response(response?))).boxed())
 }
 
 /// A request whose decoder keeps only one of the attributes that are too many.
@@ -73,7 +103,7 @@ impl prost::Message for Bounded {
 
 fn decode_request(Bounded(request): Bounded) -> Result<Request, Status> {
     let buffer_bytes = prost::Message::encoded_len(&request);
-    let SubmitRequest { producer, first_seq, payloads, after, attributes, positions_from } = request;
+    let SubmitRequest { producer, first_seq, payloads, after, attributes, positions_from, stream: _ } = request;
     if attributes.len() > ATTRIBUTES_MAX {
         return Err(Status::out_of_range(format!("a request with attributes may have {ATTRIBUTES_MAX} messages")));
     }
@@ -115,7 +145,7 @@ fn encode_response(response: Response) -> SubmitResponse {
         verified_through: verification.map(|verification| verification.verified_through),
         bookmark: verification.and_then(|verification| verification.bookmark).map(encode_bookmark),
         positions: positions.into_iter().map(encode_placement).collect(),
-        is_keepalive: false,
+        ..SubmitResponse::default()
     }
 }
 

@@ -4,21 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use scree_stream::Receiver;
+use scree_node::Config;
 
-use crate::driver::{Driver, Role};
+use crate::hosted::Hosted;
 
 /// A few round trips of a long path. Without an answer, the next machine is treated as after a lost site.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
 const CHECK_GAP: Duration = Duration::from_millis(5);
 
-/// Does nothing for a sender, or without named readers.
-pub fn leave_before_termination(driver: Arc<Driver<impl Role>>) -> Result<()> {
-    if driver.inspect(|role, _| role.receiver().is_none_or(|receiver| receiver.confirmations().is_empty())) {
+/// Does nothing without named readers.
+pub fn leave_before_termination(config: &Config, hosted: Arc<Hosted>) -> Result<()> {
+    let endpoint = config.endpoint()?;
+    let mut streams = endpoint.streams.values().map(|it| &it.stream).chain([&endpoint.stream]);
+    if streams.all(|stream| stream.readers.is_empty()) {
         return Ok(());
     }
     scree_node::process::before_termination(ANSWER_WAIT_MAX, move || {
-        while !driver.drive(|role, _| role.receiver().is_none_or(Receiver::leave)) {
+        while !hosted.leave() {
             std::thread::sleep(CHECK_GAP);
         }
     })

@@ -52,6 +52,12 @@ pub struct Service {
     pub intake: Arc<IntakeSwitch>,
 }
 
+impl Service {
+    pub fn new(driver: Arc<Driver<Sending>>, store: Store, intake: Arc<IntakeSwitch>) -> Service {
+        Service { driver, store, intake }
+    }
+}
+
 pub struct Request {
     pub producer: String,
     pub first_seq: u64,

@@ -1,7 +1,6 @@
 //! The site's end of the mesh, and the threads that run it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use scree_carrier::{Carrier, Delivery, Input};
@@ -13,6 +12,7 @@ use scree_node::{Config, reload};
 use super::case_post::CasePost;
 use super::exclusions::Exclusions;
 use super::peers::Peers;
+use crate::hosted::Hosted;
 
 /// That wait for the sealer, which takes about a millisecond for them. The mesh thread does any others itself.
 const SEALINGS_MAX: usize = 4;
@@ -46,26 +46,27 @@ pub fn release_once_informed(
     })
 }
 
-/// Gives `deliver` all the events of one turn together, so that they share a commit, and the gap between packets.
+/// Gives each stream all its inputs of one turn together, so that they share a commit.
 pub fn run(
     mut mesh: EventLoop<MeshEndpoint, impl Network>,
+    mut carrier: Carrier,
     exclusions: &Exclusions,
     case_post: &CasePost,
-    mut deliver: impl FnMut(Vec<Input>, Duration),
+    hosted: &Hosted,
 ) -> Result<()> {
-    let (mut carrier, mut events) = (Carrier::default(), Vec::new());
+    let mut inputs: [Vec<Input>; scree_stream::STREAMS_MAX] = Default::default();
     mesh.hold().context("the mesh loop failed")?;
     mesh.run(|mesh_endpoint, _| {
         while let Some(event) = mesh_endpoint.poll_event() {
             match carrier.sort(event) {
-                Some(Delivery::Stream(_, input)) => events.push(input),
+                Some(Delivery::Stream(number, input)) => inputs[number].push(input),
                 Some(Delivery::Note(note)) => case_post.deliver(note),
                 Some(Delivery::Convicted(conviction)) => exclusions.record(conviction),
                 None => {}
             }
         }
-        if !events.is_empty() {
-            deliver(std::mem::take(&mut events), mesh_endpoint.packet_gap());
+        for (number, inputs) in inputs.iter_mut().enumerate().filter(|(_, inputs)| !inputs.is_empty()) {
+            hosted.deliver(&carrier, number, std::mem::take(inputs), mesh_endpoint.packet_gap());
         }
     })
     .context("the mesh loop failed")

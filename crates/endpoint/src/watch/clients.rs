@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use scree_base::NodeId;
 use scree_log::Spans;
 use scree_stream::{Report, State, Store};
 
@@ -53,7 +52,7 @@ impl<R: Role> Watch<R> {
     pub(super) fn refused_plain_client(&self, report: &Report) -> Option<Finding> {
         let age = self.driver.inspect(|role, now| Some(now - role.leadership().plain_refused_at?));
         age.filter(|&age| report.refuses_plain_clients && age < REFUSAL_MEMORY)?;
-        let cause = if self.node.end() == NodeId::SENDER {
+        let cause = if self.driver.inspect(|role, _| role.gauge().is_some()) {
             "A producer without a bookmark was refused. This sender has new keys or a new anchor, so an earlier one may \
              still give out old counts. Once none can ever run again"
         } else {

@@ -1,50 +1,83 @@
 //! `/metrics`. No label names a relay or a producer, so the number of series does not grow with either.
 
+use itertools::Itertools;
 use prometheus::TextEncoder;
 use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
 use scree_mesh::{Survey, Traffic};
 
-use super::Status;
 use super::group::Group;
 use super::summary::Routing;
+use super::{Health, Status, Summary};
 use crate::gauge::{REFUSAL_NAMES, Waits, Window};
 
 /// Finest around the waits of a working mesh.
 const WAIT_BUCKETS_MS: [u64; 19] =
     [2, 5, 10, 20, 30, 40, 50, 60, 80, 100, 125, 150, 200, 300, 500, 1000, 3000, 10_000, 60_000];
 
-pub fn encode(status: &Status, survey: Option<&Survey>, waits: &Waits, exclusions: usize) -> String {
-    let mut families = Families::default();
-    families.add_stream(status);
-    if let Some(group) = &status.summary.group {
-        families.add_group(group, group.leader == Some(status.summary.node));
-    }
-    if let Some(window) = &status.summary.window {
-        families.add_window(window);
-        families.add_waits(waits);
-        families.one("exclusions_total", "Terms of exclusion handed out.", exclusions as f64);
-        let paths = status.summary.disjoint_paths.map_or(f64::NAN, |paths| paths.count as f64);
-        families.one("disjoint_paths", "That lately worked and share no relay, up to 8. NaN if unknown.", paths);
-        let suspected = status.summary.routing.as_ref().map_or(0, |routing| routing.suspected.len());
-        families.one("suspected_relays", "Those that drops point to, on no other relay's word.", suspected as f64);
-        let sets = status.summary.routing.as_ref().map_or(0, |routing| routing.suspected_sets.len());
-        families.one("suspected_sets", "Sets of relays of which one drops packets, or lies about drops.", sets as f64);
-    }
-    if let Some((survey, routing)) = survey.zip(status.summary.routing.as_ref()) {
-        families.add_routing(survey, routing);
-        families.add_traffic(survey.traffic);
-    }
-    TextEncoder.encode_to_string(&families.0).expect("every family has a name and a sample")
+/// A series without the label `stream` is `main`'s, or the whole site's.
+#[derive(Default)]
+pub struct Families {
+    all: Vec<MetricFamily>,
+    /// That is being added, unless it is `main`.
+    stream: Option<String>,
 }
 
-#[derive(Default)]
-struct Families(Vec<MetricFamily>);
-
 impl Families {
+    pub fn begin_stream(&mut self, name: &str) {
+        self.stream = Some(name.to_owned());
+    }
+
+    pub fn add(&mut self, status: &Status, survey: Option<&Survey>, waits: &Waits, exclusions: usize) {
+        self.add_stream(status);
+        if let Some(window) = &status.summary.window {
+            self.add_window(window);
+            self.add_waits(waits);
+        }
+        if self.stream.is_none() {
+            self.add_site(&status.summary, survey, exclusions);
+        }
+    }
+
+    pub fn add_health(&mut self, health: Health) {
+        self.one("health", "0 is ok, 1 a warning and 2 critical.", f64::from(health as u8));
+    }
+
+    pub fn encode(&self) -> String {
+        TextEncoder.encode_to_string(&self.all).expect("every family has a name and a sample")
+    }
+
+    fn add_site(&mut self, summary: &Summary, survey: Option<&Survey>, exclusions: usize) {
+        let nodes = [("answering", summary.fleet.answering as f64), ("silent", summary.fleet.silent as f64)];
+        self.each("nodes", "By their last roll call. A corrupt relay can answer too.", "state", nodes);
+        self.one("charter_serial", "Of the charter in force.", summary.charter_serial as f64);
+        self.one(
+            "expiry_timestamp_seconds",
+            "When the first charter or certificate runs out.",
+            summary.first_expiry.unix_s as f64,
+        );
+        if let Some(group) = &summary.group {
+            self.add_group(group, group.leader == Some(summary.node));
+        }
+        if summary.window.is_some() {
+            self.one("exclusions_total", "Terms of exclusion handed out.", exclusions as f64);
+            let paths = summary.disjoint_paths.map_or(f64::NAN, |paths| paths.count as f64);
+            self.one("disjoint_paths", "That lately worked and share no relay, up to 8. NaN if unknown.", paths);
+            let suspected = summary.routing.as_ref().map_or(0, |routing| routing.suspected.len());
+            self.one("suspected_relays", "Those that drops point to, on no other relay's word.", suspected as f64);
+            let sets = summary.routing.as_ref().map_or(0, |routing| routing.suspected_sets.len());
+            self.one("suspected_sets", "Sets of relays of which one drops packets, or lies about drops.", sets as f64);
+        }
+        if let Some((survey, routing)) = survey.zip(summary.routing.as_ref()) {
+            self.add_routing(survey, routing);
+            self.add_traffic(survey.traffic);
+        }
+    }
+
     fn add_stream(&mut self, Status { summary, report }: &Status) {
-        self.one("health", "0 is ok, 1 a warning and 2 critical.", f64::from(summary.health as u8));
-        let findings =
-            summary.findings.iter().map(|finding| (finding.reason.as_str(), f64::from(finding.health as u8)));
+        self.add_health(summary.health);
+        // Several streams may have the same reason, and the gravest is first.
+        let findings = summary.findings.iter().unique_by(|finding| &finding.reason);
+        let findings = findings.map(|finding| (finding.reason.as_str(), f64::from(finding.health as u8)));
         self.each("finding", "What is wrong now, with its health as the value.", "reason", findings);
         self.one("synced_position", "The last position on this endpoint's disk.", report.synced_through as f64);
         self.one("saved_position", "The last position that the receiver has signed for.", report.saved_through as f64);
@@ -72,14 +105,6 @@ impl Families {
             "rolled_back_messages",
             "Written before this start, and gone since both folders went back. They may have been saved and read.",
             report.rolled_back.positions() as f64,
-        );
-        let nodes = [("answering", summary.fleet.answering as f64), ("silent", summary.fleet.silent as f64)];
-        self.each("nodes", "By their last roll call. A corrupt relay can answer too.", "state", nodes);
-        self.one("charter_serial", "Of the charter in force.", summary.charter_serial as f64);
-        self.one(
-            "expiry_timestamp_seconds",
-            "When the first charter or certificate runs out.",
-            summary.first_expiry.unix_s as f64,
         );
         self.one("producers", "Names that the stream remembers.", report.producers as f64);
         self.one("permanent_producers", "Names that can never be forgotten.", report.permanent_producers as f64);
@@ -180,25 +205,37 @@ impl Families {
 
     fn each<'a>(&mut self, name: &str, help: &str, label: &str, values: impl IntoIterator<Item = (&'a str, f64)>) {
         let labelled = |(text, value): (&str, f64)| {
-            let (mut pair, mut metric) = (LabelPair::default(), sample(value));
-            pair.set_name(label.to_owned());
-            pair.set_value(text.to_owned());
-            metric.set_label(vec![pair]);
+            let mut metric = sample(value);
+            metric.set_label(vec![pair(label, text)]);
             metric
         };
         self.push(name, help, kind_of(name), values.into_iter().map(labelled).collect());
     }
 
     fn push(&mut self, name: &str, help: &str, kind: MetricType, metrics: Vec<Metric>) {
-        if !metrics.is_empty() {
-            let mut family = MetricFamily::default();
-            family.set_name(format!("scree_{name}"));
-            family.set_help(help.to_owned());
-            family.set_field_type(kind);
-            family.set_metric(metrics);
-            self.0.push(family);
+        let name = format!("scree_{name}");
+        for mut metric in metrics {
+            let stream = self.stream.iter().map(|stream| pair("stream", stream));
+            let labels = metric.take_label().into_iter().chain(stream).collect();
+            metric.set_label(labels);
+            let index = self.all.iter().position(|family| family.name() == name).unwrap_or_else(|| {
+                let mut family = MetricFamily::default();
+                family.set_name(name.clone());
+                family.set_help(help.to_owned());
+                family.set_field_type(kind);
+                self.all.push(family);
+                self.all.len() - 1
+            });
+            self.all[index].mut_metric().push(metric);
         }
     }
+}
+
+fn pair(label: &str, text: &str) -> LabelPair {
+    let mut pair = LabelPair::default();
+    pair.set_name(label.to_owned());
+    pair.set_value(text.to_owned());
+    pair
 }
 
 fn kind_of(name: &str) -> MetricType {

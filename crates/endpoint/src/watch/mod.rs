@@ -18,6 +18,7 @@ mod roll_call;
 mod spares;
 mod summary;
 mod verdict;
+mod watched;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
@@ -42,14 +43,16 @@ use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 
 use self::findings::{Ages, Facts};
-pub use self::findings::{Finding, Health, warning};
+pub use self::findings::{Finding, Health, critical, warning};
 pub use self::group::Group;
 use self::probe::Probe;
 use self::profiles::Profiles;
 use self::roll_call::Roll;
+pub use self::watched::{Look, Watched};
+pub use self::metrics::Families;
 use self::spares::DisjointPaths;
 use self::summary::Routing;
-pub use self::summary::{Second, Summary};
+pub use self::summary::{Second, StreamSummary, Summary};
 use self::verdict::Evidence;
 pub use self::verdict::VERDICT_WAIT_MAX;
 use super::driver::{Driver, Role};
@@ -189,12 +192,17 @@ impl<R: Role> Watch<R> {
 
     pub async fn run(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>, clients: Handles) {
         tokio::spawn(self.clone().take_census());
-        tokio::spawn(self.clone().answer_far_end());
-        let watch = self.clone();
-        tokio::spawn(async move { watch.shown_stop.keep_file().await });
         if self.node.end() == NodeId::SENDER {
             tokio::spawn(self.clone().count_paths(mesh_endpoint.clone()));
         }
+        self.run_for_stream(mesh_endpoint, clients).await;
+    }
+
+    /// The part that each stream needs for itself.
+    pub async fn run_for_stream(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>, clients: Handles) {
+        tokio::spawn(self.clone().answer_far_end());
+        let watch = self.clone();
+        tokio::spawn(async move { watch.shown_stop.keep_file().await });
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut findings = Vec::new();
@@ -269,14 +277,9 @@ impl<R: Role> Watch<R> {
             disk_free_bytes: probe.free_bytes,
             charter_serial: self.papers.charter().edition.serial,
             first_expiry,
+            streams: Default::default(),
         };
         Status { summary, report }
-    }
-
-    /// In Prometheus's text format.
-    pub fn metrics(&self) -> String {
-        let (status, samples) = (self.status(), self.samples());
-        metrics::encode(&status, samples.survey.as_deref(), &samples.waits, self.exclusions.count())
     }
 
     pub fn survey(&self) -> Option<Arc<Survey>> {

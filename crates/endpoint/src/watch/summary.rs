@@ -1,6 +1,6 @@
 //! What `/status` adds to the stream's own report.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use scree_base::{Labels, NodeId};
 use scree_mesh::mode::Layer;
@@ -45,6 +45,23 @@ pub struct Summary {
     pub charter_serial: u64,
     /// Of the charter, the endpoint's TLS certificates and those of the clients that are connected.
     pub first_expiry: Expiry,
+    /// Those beside `main`. Their findings are among the site's, and all else above is of `main`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub streams: BTreeMap<String, StreamSummary>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StreamSummary {
+    pub health: Health,
+    /// Absent while it is not open.
+    pub state: Option<scree_stream::State>,
+    pub synced_through: u64,
+    pub saved_through: u64,
+    pub log_bytes: u64,
+    pub last_second: Second,
+    /// If this site sends it.
+    pub window: Option<Window>,
+    pub intake_closed: bool,
 }
 
 /// One point of the history. Only the sender knows the waits, and only if something was saved.
@@ -83,9 +100,30 @@ impl Summary {
     /// After those that are as grave, unless one has its reason.
     pub fn add(&mut self, finding: Finding) {
         if self.findings.iter().all(|known| known.reason != finding.reason) {
-            self.health = self.health.max(finding.health);
-            self.findings.insert(self.findings.partition_point(|known| known.health >= finding.health), finding);
+            self.insert(finding);
         }
+    }
+
+    pub fn insert(&mut self, finding: Finding) {
+        self.health = self.health.max(finding.health);
+        self.findings.insert(self.findings.partition_point(|known| known.health >= finding.health), finding);
+    }
+}
+
+impl StreamSummary {
+    pub fn not_open() -> StreamSummary {
+        let (state, synced_through, saved_through, log_bytes, last_second, window, intake_closed) = Default::default();
+        let health = Health::Critical;
+        StreamSummary { health, state, synced_through, saved_through, log_bytes, last_second, window, intake_closed }
+    }
+}
+
+impl From<super::Status> for StreamSummary {
+    fn from(super::Status { summary, report }: super::Status) -> StreamSummary {
+        let Summary { health, last_second, window, intake_closed, .. } = summary;
+        let scree_stream::Report { state, synced_through, saved_through, log_bytes, .. } = report;
+        let state = Some(state);
+        StreamSummary { health, state, synced_through, saved_through, log_bytes, last_second, window, intake_closed }
     }
 }
 

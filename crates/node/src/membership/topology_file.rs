@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use scree_base::{Labels, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::input;
+use crate::{PlannedStream, input};
 
 /// What stands under an unknown key would be left out of the charters.
 #[derive(Deserialize)]
@@ -29,6 +29,9 @@ pub struct TopologyFile {
     pub hosts: BTreeMap<NodeId, String>,
     #[serde(default)]
     pub labels: Labels,
+    /// Beside `main`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub streams: BTreeMap<String, PlannedStream>,
     pub links: Vec<(NodeId, NodeId)>,
 }
 

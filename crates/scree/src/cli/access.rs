@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use itertools::Itertools;
 use scree_endpoint::access::{Right, mint};
 use scree_node::expiry::VALID_DAYS;
+use scree_stream::MAIN;
 
+use super::scope::stream_name;
 use super::values;
 
 #[derive(clap::Subcommand)]
@@ -41,6 +43,12 @@ pub struct Issue {
     /// May confirm as this named reader
     #[arg(long, value_name = "READER", value_parser = name_pattern)]
     confirm: Vec<String>,
+    /// The streams in which it may submit, read and confirm as given
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = stream_name, default_value = MAIN)]
+    stream: Vec<String>,
+    /// Other streams for --read and --confirm, as for a program that sends commands and reads their results
+    #[arg(long, value_name = "NAME", value_delimiter = ',', value_parser = stream_name)]
+    read_stream: Vec<String>,
     // Off by default, as `read` is and for its reason.
     /// May see status, metrics, the page and evidence, and change nothing
     #[arg(long)]
@@ -60,7 +68,7 @@ impl Access {
             Access::Issue(issue) => {
                 let serial = mint::issue(&issue.dir, &issue.name, &issue.host, &issue.rights(), issue.days)?;
                 outln!("serial {serial}")?;
-                let grants = issue.rights().iter().map(Right::to_string).chain(issue.host.clone()).join(" ");
+                let grants = issue.rights().into_iter().chain(issue.host.clone()).join(" ");
                 // Scripts take all of standard output for the serial.
                 super::say(&format!("signed: {} has {grants}, for {} days", issue.name, issue.days));
                 Ok(())
@@ -70,15 +78,13 @@ impl Access {
 }
 
 impl Issue {
-    fn rights(&self) -> Vec<Right<'_>> {
-        let submit = self.submit.iter().map(|producer| Right::Submit(producer));
-        let confirm = self.confirm.iter().map(|reader| Right::Confirm(reader));
-        submit
-            .chain(confirm)
-            .chain(self.read.then_some(Right::Read))
-            .chain(self.watch.then_some(Right::Watch))
-            .chain(self.admin.then_some(Right::Admin))
-            .collect()
+    fn rights(&self) -> Vec<String> {
+        let submit = self.submit.iter().map(|producer| Right::Submit(producer)).cartesian_product(&self.stream);
+        let read = self.confirm.iter().map(|reader| Right::Confirm(reader)).chain(self.read.then_some(Right::Read));
+        let read = read.cartesian_product(if self.read_stream.is_empty() { &self.stream } else { &self.read_stream });
+        let of_streams = submit.chain(read).map(|(right, stream)| right.uri(Some(&**stream).filter(|&it| it != MAIN)));
+        let of_site = self.watch.then_some(Right::Watch).into_iter().chain(self.admin.then_some(Right::Admin));
+        of_streams.chain(of_site.map(|right| right.uri(None))).collect()
     }
 }
 

@@ -39,6 +39,9 @@ pub struct Admins {
     at: String,
     #[command(flatten)]
     tls: TlsOptions,
+    /// That all requests are about.
+    #[arg(skip)]
+    stream: Option<String>,
 }
 
 pub struct Answer {
@@ -92,9 +95,16 @@ pub struct Admin {
     agent: ureq::Agent,
     address: Address,
     has_tls: bool,
+    /// Of each path.
+    prefix: String,
 }
 
 impl Admins {
+    /// Without a name the status is the whole site's, and so is a drain. Other orders are then for `main`.
+    pub fn select(&mut self, stream: Option<&str>) {
+        self.stream = stream.map(str::to_owned);
+    }
+
     /// Gives at least one status. The first speaks for the end: the leader's, or else one of the latest term.
     pub fn ask(&self) -> Result<Vec<Answer>> {
         self.ask_within(STRAGGLER_WAIT_MAX)
@@ -157,9 +167,10 @@ impl Admins {
             config = config.tls_config(tls_config(&tls.checked()?)?);
         }
         let agent = config.timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
+        let prefix = self.stream.as_ref().map_or(String::new(), |name| format!("/streams/{name}"));
         Ok(addresses
             .into_iter()
-            .map(|address| Admin { agent: agent.clone(), address, has_tls: tls.is_some() })
+            .map(|address| Admin { agent: agent.clone(), address, has_tls: tls.is_some(), prefix: prefix.clone() })
             .collect())
     }
 }
@@ -209,7 +220,7 @@ impl Answer {
 impl Admin {
     /// Gives the endpoint's words.
     pub fn order(&self, path: &str) -> Result<String> {
-        let words = self.read(self.agent.post(format!("{}{path}", self.address)).send_empty())?;
+        let words = self.read(self.agent.post(self.url(path)).send_empty())?;
         Ok(printable(words.trim()))
     }
 
@@ -219,7 +230,7 @@ impl Admin {
     }
 
     pub fn exchange_within<T: DeserializeOwned>(&self, path: &str, file: Option<&[u8]>, wait: Duration) -> Result<T> {
-        let (url, patience) = (format!("{}{path}", self.address), Some(wait));
+        let (url, patience) = (self.url(path), Some(wait));
         let json = self.read(match file {
             None => self.agent.get(url).config().timeout_global(patience).build().call(),
             Some(file) => self.agent.put(url).config().timeout_global(patience).build().send(file),
@@ -232,8 +243,12 @@ impl Admin {
         self.clone().ask("/status?fresh", FRESH_WAIT_MAX).with_context(|| format!("No status from {}", self.address))
     }
 
+    fn url(&self, path: &str) -> String {
+        format!("{}{}{path}", self.address, self.prefix)
+    }
+
     fn ask(self, path: &str, patience: Duration) -> Result<Answer> {
-        let request = self.agent.get(format!("{}{path}", self.address)).config().timeout_global(Some(patience));
+        let request = self.agent.get(self.url(path)).config().timeout_global(Some(patience));
         let json = self.read(request.build().call())?;
         let status =
             serde_json::from_str(&json).map_err(|error| match serde_json::from_str::<OtherVersion>(&json) {

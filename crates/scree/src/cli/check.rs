@@ -14,6 +14,7 @@ use scree_node::expiry::Expiry;
 use scree_node::membership::topology_file::TopologyFile;
 use scree_node::membership::{serials, strength};
 use scree_node::{Config, EndpointConfig, config, issue_notes, labels, process};
+use scree_stream::Role;
 
 use super::port_holder;
 use super::reinstate::become_owner_of;
@@ -55,9 +56,15 @@ fn check_node(path: &Path) -> Result<()> {
         let rehearsal = scree_endpoint::rehearse_start(&config, &identity);
         rehearsal.or_else(|error| if runs(endpoint) { Ok(()) } else { Err(error) })?;
     }
+    let streams = check_streams(&config, |own| {
+        let rehearse = || scree_endpoint::rehearse_start(own, &identity);
+        let is_running = || config.endpoint.as_ref().is_some_and(runs);
+        if is_running() { Ok(()) } else { rehearse().or_else(|error| if is_running() { Ok(()) } else { Err(error) }) }
+    })?;
     outln!("node: {}\nkey: {}\nserial: {}", config.node, identity.key.public().signing, charter.edition.serial)?;
     outln!("neighbours: {}", charter.neighbours.len())?;
     show_members(charter.members(config.node).count())?;
+    show_streams(&config, &streams)?;
     for successor in charter.successors.iter().map(|successor| successor.unverified()) {
         outln!("note: the {} is changing to key {}", successor.node, successor.keys.signing)?;
     }
@@ -77,6 +84,8 @@ fn check_files(config: &Config) -> Result<(Identity, Vec<Expiry>)> {
         endpoint.check_exposure()?;
         endpoint.kafka.iter().try_for_each(|kafka| kafka.check_members(charter.members(config.node).count()))?;
         scree_endpoint::check_data(config, charter)?;
+        scree_endpoint::refuse_streams_in_groups(config, charter)?;
+        check_streams(config, |own| scree_endpoint::check_data(own, charter))?;
         if let Some((policy, tls)) = Policy::of(endpoint)?.zip(endpoint.tls.as_ref()) {
             policy.review(tls)?;
             expiries.extend(policy.expiries);
@@ -85,6 +94,25 @@ fn check_files(config: &Config) -> Result<(Identity, Vec<Expiry>)> {
         serials::check_relay(config, charter)?;
     }
     Ok((identity, expiries))
+}
+
+/// Of each beside `main`. Gives their names and configs.
+fn check_streams(config: &Config, check: impl Fn(&Config) -> Result<()>) -> Result<Vec<(&String, Config)>> {
+    let names = config.endpoint.iter().flat_map(|endpoint| endpoint.streams.keys());
+    let checked = |name| scree_endpoint::stream_config(config, name).and_then(|own| check(&own).map(|()| own));
+    names.map(|name| Ok((name, checked(name).with_context(|| format!("the stream {name} would not open"))?))).collect()
+}
+
+fn show_streams(config: &Config, streams: &[(&String, Config)]) -> Result<()> {
+    for (name, own) in streams {
+        let verb = if own.role()? == Role::Sender { "sent" } else { "received" };
+        outln!("stream: {name}, {verb} here")?;
+    }
+    for name in config.endpoint.as_ref().map(|_| scree_endpoint::left_out_streams(config)).transpose()?.iter().flatten()
+    {
+        outln!("warning: this site has had the stream {name}, which the config leaves out")?;
+    }
+    Ok(())
 }
 
 /// Root may use files that the node's user may not.

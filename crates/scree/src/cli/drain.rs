@@ -2,13 +2,16 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use scree_base::NodeId;
+use scree_endpoint::{STREAM_FINDINGS, StreamSummary, Summary};
+use scree_node::process::printable;
 use scree_stream::State;
 
 use super::admin::{Admins, Answer, Status};
 use super::say;
+use super::scope::stream_name;
 
 const ELECTION_WAIT_MAX: Duration = Duration::from_secs(5);
 const LOOK_GAP: Duration = Duration::from_millis(100);
@@ -26,14 +29,20 @@ pub struct Drain {
     /// Go on without this member of a group. It must not run again before its key has been replaced
     #[arg(long, value_name = "MEMBER")]
     without: Vec<NodeId>,
+    /// Only this stream [default: all that the site sends]
+    #[arg(long, value_name = "NAME", value_parser = stream_name)]
+    stream: Option<String>,
     #[command(flatten)]
     admins: Admins,
 }
 
 impl Drain {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.admins.select(self.stream.as_deref());
         let answers = self.admins.ask_all()?;
-        ensure!(answers[0].status.summary.node.end() == NodeId::SENDER, "only the sender can be drained");
+        let Summary { window, streams, .. } = &answers[0].status.summary;
+        let may_send = window.is_some() || streams.values().any(|it| it.window.is_some() || it.state.is_none());
+        ensure!(may_send, "only the sender can be drained");
         // Once every member has the order, it outlasts the loss of all machines but one.
         let untold = silent_members(&answers, &self.without).join(" and ");
         ensure!(
@@ -69,14 +78,23 @@ impl Drain {
         loop {
             if let Ok(answers) = self.admins.ask_all() {
                 let Status { state, summary, .. } = &answers[0].status;
-                let is_open = *state == State::Running && !summary.intake_closed;
+                let is_open =
+                    |state, window: bool, is_closed: bool| state == Some(State::Running) && window && !is_closed;
+                let is_open = is_open(Some(*state), summary.window.is_some(), summary.intake_closed)
+                    || summary.streams.values().any(|it| is_open(it.state, it.window.is_some(), it.intake_closed));
                 ensure!(
                     !is_open,
                     "{} takes messages again, as after the loss of its site's disks; drain anew",
                     summary.node
                 );
-                if let Some(position) = drained_through(&answers, &self.without) {
-                    return outln!("All that was accepted is saved, through position {position}.");
+                if let Some(unseen) = summary.findings.iter().find(|it| STREAM_FINDINGS.contains(&it.reason.as_str())) {
+                    bail!(
+                        "a stream that this site does not run may have unsaved messages. {}",
+                        printable(&unseen.words)
+                    );
+                }
+                if is_drained(&answers, &self.without) {
+                    return outln!("All that was accepted is saved, {}.", positions(&answers[0].status));
                 }
             }
             ensure!(Instant::now() < deadline, "accepted messages may still be unsaved; `scree status` says why");
@@ -91,10 +109,24 @@ fn silent_members(answers: &[Answer], excused: &[NodeId]) -> impl Iterator<Item 
 }
 
 /// Every member's disk counts, since the one that believes that it leads may have been deposed.
-fn drained_through(answers: &[Answer], excused: &[NodeId]) -> Option<u64> {
+fn is_drained(answers: &[Answer], excused: &[NodeId]) -> bool {
     let leader = &answers[0].status;
-    let is_empty = leader.state == State::Running && leader.summary.window.as_ref()?.messages == 0;
-    let is_done = |it: &Answer| it.status.summary.intake_closed && it.status.synced_through <= leader.saved_through;
-    (is_empty && answers.iter().all(is_done) && silent_members(answers, excused).count() == 0)
-        .then_some(leader.saved_through)
+    let is_done =
+        |Answer { status, .. }: &Answer| status.summary.intake_closed && status.synced_through <= leader.saved_through;
+    // One that is received counts too, since only those that run show that the sites have the same streams.
+    let is_further_done = |it: &StreamSummary| {
+        let is_saved = it.intake_closed && it.synced_through <= it.saved_through;
+        it.state == Some(State::Running) && it.window.as_ref().is_none_or(|window| is_saved && window.messages == 0)
+    };
+    leader.state == State::Running
+        && leader.summary.window.as_ref().is_none_or(|window| window.messages == 0 && answers.iter().all(is_done))
+        && leader.summary.streams.values().all(is_further_done)
+        && silent_members(answers, excused).count() == 0
+}
+
+fn positions(Status { summary, saved_through, .. }: &Status) -> String {
+    let own = summary.window.as_ref().map(|_| format!("through position {saved_through}"));
+    let sent = summary.streams.iter().filter(|(_, it)| it.window.is_some());
+    let further = sent.map(|(name, it)| format!("in {} through position {}", printable(name), it.saved_through));
+    own.into_iter().chain(further).join(", and ")
 }

@@ -50,7 +50,7 @@ impl Init {
         };
         let plan = Plan::spread(file.topology(), file.members, &resolve(&hosts)?, self.first_port)?;
         let paths = file.strength()?;
-        let mut plan = Plan { labels: file.labels, ..plan };
+        let mut plan = Plan { labels: file.labels, streams: file.streams, ..plan };
         plan.stream.window_messages = self.window.unwrap_or(plan.stream.window_messages);
         let roster = match &self.keys {
             Some(keys) => {

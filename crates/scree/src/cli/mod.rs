@@ -30,6 +30,7 @@ mod read;
 mod readers;
 mod reinstate;
 mod salvage;
+mod scope;
 mod send;
 mod status;
 mod tls;
@@ -104,18 +105,18 @@ pub enum Command {
     Fleet(fleet::Fleet),
     /// Work with the receiver's signed receipts
     #[command(subcommand)]
-    Receipt(Proof),
+    Receipt(Proof<verify::VerifyReceipt>),
     /// Work with the evidence behind exclusions
     #[command(subcommand)]
-    Evidence(Proof),
+    Evidence(Proof<verify::Verify>),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
 }
 
 #[derive(Subcommand)]
-pub enum Proof {
+pub enum Proof<T: clap::Args> {
     /// Check a file offline, and say what it proves
-    Verify(verify::Verify),
+    Verify(T),
 }
 
 impl Command {
@@ -146,7 +147,7 @@ impl Command {
             Command::Confirm(confirm) => run_client(confirm.run()),
             Command::ResetReader(reset) => run_client(reset.run()),
             Command::Offsets(offsets) => offsets.run(),
-            Command::Receipt(Proof::Verify(verify)) => verify.receipt(),
+            Command::Receipt(Proof::Verify(verify)) => verify.run(),
             Command::Evidence(Proof::Verify(verify)) => verify.evidence(),
             Command::Completions { shell } => print_completions(shell),
         }

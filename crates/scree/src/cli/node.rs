@@ -1,6 +1,7 @@
 //! `scree sender`, `scree receiver` and `scree relay`
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::NodeId;
@@ -47,7 +48,14 @@ impl Node {
         }
         let folders = scree_endpoint::lock_folders(&config)?;
         let (network, courier) = self.network(&config, &identity)?;
-        scree_endpoint::run_endpoint(&config, identity, network, courier, folders, || {})
+        scree_endpoint::run_endpoint(
+            &config,
+            identity,
+            network,
+            courier,
+            (folders, Arc::new(scree_endpoint::lock_folders)),
+            || {},
+        )
     }
 
     pub fn run_relay(self) -> Result<()> {

@@ -34,7 +34,7 @@ impl Confirm {
         let is_confirmed = async |position| {
             let mut client = ReceiverClient::new(channel.clone());
             let answer =
-                timeout(LEASE, client.poll(PollRequest { reader: self.reader.clone(), heartbeat: false })).await;
+                timeout(LEASE, client.poll(PollRequest { reader: self.reader.clone(), ..Default::default() })).await;
             answer.is_ok_and(|answer| answer.is_ok_and(|it| it.get_ref().confirmed_through >= position))
         };
         let confirm = async |Place { position, mark, mut token }, is_start: bool| {
@@ -137,7 +137,10 @@ pub struct ResetReader {
 impl ResetReader {
     pub async fn run(self) -> Result<()> {
         let mut client = ReceiverClient::new(self.tls.connect(&self.at).await?);
-        let answer = client.reset_reader(ResetReaderRequest { reader: self.reader.clone() }).await.map_err(refused)?;
+        let answer = client
+            .reset_reader(ResetReaderRequest { reader: self.reader.clone(), ..Default::default() })
+            .await
+            .map_err(refused)?;
         match answer.get_ref().notice.as_str() {
             "" => outln!("{} may read and confirm again.", self.reader)?,
             notice => outln!("{} has been reset. {notice}", self.reader)?,

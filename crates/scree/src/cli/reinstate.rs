@@ -7,10 +7,11 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_uid};
 use scree_node::{Config, issue_notes};
-use scree_stream::{StopId, Uncovered};
+use scree_stream::{MAIN, StopId, Uncovered};
 
 use super::admin::Admins;
 use super::group;
+use super::scope::{note_others, stream_name};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("order").required(true).multiple(true)))]
@@ -19,6 +20,9 @@ pub struct Reinstate {
     /// The config.toml of a lone endpoint, which must not be running. A group keeps running, and is named by --at
     #[arg(long)]
     config: Option<PathBuf>,
+    /// The stream that the order is for [default: main]
+    #[arg(long, value_name = "NAME", value_parser = stream_name)]
+    stream: Option<String>,
     #[command(flatten)]
     admins: Admins,
     // It gains a stream that goes on when no current folder or anchor is left. It is off because it can give up saved
@@ -47,6 +51,7 @@ impl Reinstate {
 
     /// Each order ends the leader's term, so two could not go to the same one.
     fn tell_group(&self) -> Result<()> {
+        ensure!(self.stream.as_ref().is_none_or(|name| name == MAIN), "a group has only the stream main");
         ensure!(self.overrule != self.allow_plain_clients, "give a group one order at a time");
         let path = match self.stop {
             Some(id) => format!("/group/overrule/{id}"),
@@ -72,7 +77,12 @@ impl Reinstate {
         let data = &config.endpoint()?.data;
         scree_endpoint::make_units_anchor(&config)?;
         become_owner_of(data).with_context(|| format!("cannot act as the owner of {}", data.display()))?;
-        let (disk, node) = (scree_endpoint::lock_data(data)?, config.node);
+        // Even a stream that it could not open is the running endpoint's.
+        let of_main = scree_endpoint::lock_data(data)?;
+        note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
+        let config = scree_endpoint::stream_config(&config, self.stream.as_deref().unwrap_or(MAIN))?;
+        let (own, node) = (&config.endpoint()?.data, config.node);
+        let disk = if own == data { of_main.clone() } else { scree_endpoint::lock_data(own)? };
         let anchor = scree_endpoint::lock_used_anchor(&config, &disk)?;
         if self.overrule {
             let named = self.stop.or_else(|| scree_endpoint::last_shown_stop(&config));
@@ -89,7 +99,7 @@ impl Reinstate {
             }
         }
         if self.allow_plain_clients {
-            scree_stream::allow_plain_clients(config.endpoint()?.stream.role_of(node), disk, anchor)?;
+            scree_stream::allow_plain_clients(config.role()?, disk, anchor)?;
             outln!("From its next start this {node} takes calls without a bookmark or a mark.")?;
         }
         Ok(())

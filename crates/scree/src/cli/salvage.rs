@@ -7,17 +7,19 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
-use scree_base::{NodeId, encode};
+use scree_base::encode;
 use scree_log::{Cut, Offcut, Overlay};
+use scree_node::layout::{stream_folder, stream_of};
 use scree_node::process::printable;
 use scree_node::{Config, folder, output};
 use scree_stream::salvage::{self, Fate, Offer, Reply, Strand};
-use scree_stream::{Leftovers, Message, StreamId};
+use scree_stream::{Leftovers, MAIN, Message, Role, StreamId};
 use serde_json::{Value, json};
 
 use super::admin::{Admin, Admins};
 use super::json_lines::of_bytes;
 use super::say;
+use super::scope::{note_others, stream_name};
 
 const LOOK_GAP: Duration = Duration::from_millis(100);
 
@@ -44,6 +46,9 @@ pub struct Salvage {
     /// Give up after this long without progress
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     patience: u32,
+    /// The stream that the messages were for [default: main]
+    #[arg(long, value_name = "NAME", value_parser = stream_name)]
+    stream: Option<String>,
     #[command(flatten)]
     admins: Admins,
 }
@@ -55,10 +60,13 @@ struct SetAside {
 }
 
 impl Salvage {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.admins.select(self.stream.as_deref());
         let mut leftovers = Leftovers::default();
-        let set_aside = self.config.as_deref().map(|config| SetAside::read(config, &mut leftovers)).transpose()?;
+        let set_aside = self.config.as_deref().map(|config| SetAside::read(&self.load(config)?, &mut leftovers));
+        let set_aside = set_aside.transpose()?;
         for path in &self.paths {
+            let path = &self.within(path);
             add_path(path, &mut leftovers).with_context(|| format!("cannot read {}", path.display()))?;
         }
         for (name, lacked) in &leftovers.damage {
@@ -87,6 +95,21 @@ impl Salvage {
             "The `.aside` files stay, since the stream may lack some of their messages. Move them away to give those up.",
         );
         Ok(())
+    }
+
+    /// As it is for the chosen stream.
+    fn load(&self, config: &Path) -> Result<Config> {
+        let config = Config::load(config)?;
+        note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
+        scree_endpoint::stream_config(&config, self.stream.as_deref().unwrap_or(MAIN))
+    }
+
+    /// The chosen stream's folder, if `path` is one of `main`'s that has it.
+    fn within(&self, path: &Path) -> PathBuf {
+        let names = folder::list(path).unwrap_or_default();
+        let streams = Vec::from_iter(names.iter().filter_map(|name| Some(stream_of(name)?.to_owned())).sorted());
+        note_others(self.stream.as_deref(), &streams);
+        self.stream.as_ref().filter(|name| streams.contains(name)).map_or(path.into(), |name| stream_folder(path, name))
     }
 
     fn choose(&self, strands: &mut [Strand]) -> Result<()> {
@@ -127,7 +150,7 @@ impl Salvage {
 
     fn leader(&self, streams: &[StreamId]) -> Result<Admin> {
         let answer = self.admins.ask_for_end()?;
-        ensure!(answer.status.summary.node.end() == NodeId::SENDER, "--at takes the sender's admin address");
+        ensure!(answer.status.summary.window.is_some(), "--at takes the sender's admin address");
         if let Some(leader) = answer.status.other_leader() {
             bail!("{leader} leads; give --at the admin addresses of all members");
         }
@@ -156,9 +179,8 @@ impl Salvage {
 }
 
 impl SetAside {
-    fn read(config: &Path, leftovers: &mut Leftovers) -> Result<SetAside> {
-        let config = Config::load(config)?;
-        ensure!(config.node.end() == NodeId::SENDER, "only a sender accepts messages, and this is {}", config.node);
+    fn read(config: &Config, leftovers: &mut Leftovers) -> Result<SetAside> {
+        ensure!(config.role()? == Role::Sender, "only a sender accepts messages, and this is the stream's receiver");
         let mut set_aside = SetAside { folder: config.endpoint()?.data.clone(), offcuts: Vec::new() };
         let unreadable = || format!("cannot read {}", set_aside.folder.display());
         leftovers.note_stream(view(&set_aside.folder)?).with_context(unreadable)?;

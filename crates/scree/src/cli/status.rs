@@ -5,11 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use itertools::Itertools;
-use scree_endpoint::{Finding, Health, Summary, warning};
+use scree_endpoint::{Finding, Health, StreamSummary, Summary, warning};
 use scree_node::process::printable;
 use serde_json::{Value, json};
 
 use super::admin::{self, Admins, Answer, OtherVersion, Poll};
+use super::scope::stream_name;
 
 /// Follows the three values of [`Health`].
 const UNKNOWN: u8 = 3;
@@ -22,6 +23,9 @@ const SUSPECTS_SHOWN_MAX: usize = 12;
     All is well only if every machine that holds a copy, at both ends, has just said that its copy is whole."
 )]
 pub struct Status {
+    /// Judge this stream alone. All may then be well, and a disk still have the only copy of another
+    #[arg(long, value_name = "NAME", value_parser = stream_name)]
+    stream: Option<String>,
     #[command(flatten)]
     admins: Admins,
     // It gains every field, in a form to parse. It is off because a person usually reads this; turn it on in scripts.
@@ -32,7 +36,8 @@ pub struct Status {
 }
 
 impl Status {
-    pub fn run(self) -> ExitCode {
+    pub fn run(mut self) -> ExitCode {
+        self.admins.select(self.stream.as_deref());
         let (text, code) = match self.judge().or_else(|error| error.downcast().map(|other| self.quote(other))) {
             Ok((text, health)) => (text, health as u8),
             Err(error) if self.json => {
@@ -108,9 +113,11 @@ impl admin::Status {
         let findings = self.summary.findings.iter().map(line);
         let all_well = (self.summary.health == Health::Ok).then(|| match self.other_leader() {
             Some(leader) => format!("OK: This member follows {leader}, which says that the stream is healthy."),
+            None if !self.summary.streams.is_empty() => "OK: All streams are healthy.".to_owned(),
             None => "OK: The stream is healthy.".to_owned(),
         });
-        let rows = [self.group_rows(), self.stream_rows(), self.disaster_rows(), self.mesh_rows()].concat();
+        let rows = [self.group_rows(), self.stream_rows(), self.disaster_rows(), self.further_rows(), self.mesh_rows()]
+            .concat();
         let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {}", self.summary.labels.annotate(&text)));
         findings.chain(all_well).chain([String::new()]).chain(rows).join("\n")
     }
@@ -149,6 +156,24 @@ impl admin::Status {
         rows.push(("disk", format!("{:.1} GB of log{free}", self.log_bytes as f64 / 1e9)));
         rows.push(("charter", format!("serial {}; {}", self.summary.charter_serial, self.summary.first_expiry)));
         rows
+    }
+
+    /// The rows above are of `main`.
+    fn further_rows(&self) -> Vec<(&str, String)> {
+        let describe = |it: &StreamSummary| {
+            let saved = format!("saved through position {}, {} a second", it.saved_through, it.last_second.saved_per_s);
+            let log = format!("{:.1} GB of log", it.log_bytes as f64 / 1e9);
+            match &it.window {
+                _ if it.state.is_none() => "is not open".to_owned(),
+                Some(window) => format!("is sent here, {saved}; {} unsaved; {log}", window.messages),
+                None => format!("is received here, {saved}; {log}"),
+            }
+        };
+        self.summary
+            .streams
+            .iter()
+            .map(|(name, it)| ("stream", format!("{} {}", printable(name), describe(it))))
+            .collect()
     }
 
     /// What a disaster has left behind.

@@ -24,11 +24,26 @@ pub struct Verify {
     file: PathBuf,
 }
 
+#[derive(clap::Args)]
+pub struct VerifyReceipt {
+    /// A receipt of any other stream is refused
+    #[arg(long, default_value = scree_stream::MAIN)]
+    stream: String,
+    #[command(flatten)]
+    verify: Verify,
+}
+
+impl VerifyReceipt {
+    pub fn run(self) -> Result<()> {
+        self.verify.receipt(&self.stream)
+    }
+}
+
 impl Verify {
-    pub fn receipt(self) -> Result<()> {
+    fn receipt(self, stream: &str) -> Result<()> {
         let (bytes, root) = self.read()?;
-        let receipt = scree_stream::verify_receipt(&bytes, &root).with_context(|| self.is_no("receipt"))?;
-        self.check_current(NodeId::RECEIVER, receipt.signer(), &root)?;
+        let receipt = scree_stream::verify_receipt_of(stream, &bytes, &root).with_context(|| self.is_no("receipt"))?;
+        self.check_current(scree_stream::signing_site(&bytes)?, receipt.signer(), &root)?;
         outln!("position {}", receipt.mark.position)?;
         super::say(&format!(
             "The receiver, with key {}, has synced stream {} up to there. Its digest is {}.",

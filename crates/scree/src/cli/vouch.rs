@@ -4,9 +4,13 @@ use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 
 use super::admin::{Admins, Positions};
+use super::scope::{note_others, stream_name};
 
 #[derive(clap::Args)]
 pub struct Vouch {
+    /// The stream that has those files [default: main]
+    #[arg(long, value_name = "NAME", value_parser = stream_name)]
+    stream: Option<String>,
     #[command(flatten)]
     admins: Admins,
     /// The first position, as `scree status` gives it. Nothing in the files shows that they are of this stream, so vouch
@@ -19,9 +23,11 @@ pub struct Vouch {
 impl Vouch {
     /// One folder's word is enough, since the others backfill from it. Two could contradict each other.
     pub fn run(self) -> Result<()> {
-        let Vouch { admins, first, last } = self;
+        let Vouch { stream, mut admins, first, last } = self;
+        admins.select(stream.as_deref());
         ensure!(first <= last, "the first position is after the last");
         for answer in admins.ask_all()? {
+            note_others(stream.as_deref(), answer.status.summary.streams.keys());
             let node = answer.status.summary.node;
             let vouched = answer.admin.exchange::<Vec<Positions>>(&format!("/vouch/{first}/{last}"), Some(&[]));
             let vouched = vouched.with_context(|| format!("the {node} does not take those files"))?;

@@ -18,7 +18,10 @@ use crate::mesh::{Mesh, Process, wait_until};
 
 /// Not yet started.
 pub fn guarded_mesh() -> Mesh {
-    let mesh = Mesh::init();
+    guard(Mesh::init())
+}
+
+pub fn guard(mesh: Mesh) -> Mesh {
     mesh.succeed("access init --dir pki", "");
     for node in ["sender", "receiver"] {
         mesh.succeed(&format!("access issue {node} --dir pki --host 127.0.0.1"), "");

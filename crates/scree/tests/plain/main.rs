@@ -33,6 +33,7 @@ mod restores;
 mod salvage;
 mod saved_files;
 mod sending;
+mod several_streams;
 mod signatures;
 mod signing;
 mod status;

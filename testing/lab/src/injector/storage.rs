@@ -1,4 +1,4 @@
-//! What can happen to a node's data folder and its anchor.
+//! What can happen to a node's data folder and its anchor, with those of its further streams inside them.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -6,7 +6,8 @@ use std::{fs, io};
 use scree_base::NodeId;
 use scree_endpoint::anchor_path;
 use scree_faults::{Disk, Members};
-use scree_node::Config;
+use scree_node::layout::stream_of;
+use scree_node::{Config, folder};
 
 use crate::disk::{Undo, if_present};
 
@@ -41,9 +42,9 @@ impl Storage {
     pub fn cut_power(&self) -> io::Result<()> {
         if let Some(path) = &self.config {
             let anchor = Config::load(path).and_then(|config| anchor_path(&config)).map_err(io::Error::other)?;
-            Undo::beside(&anchor).cut_power(&mut rand::rng())?;
+            cut_power(&anchor)?;
         }
-        Undo::beside(&self.data).cut_power(&mut rand::rng())
+        cut_power(&self.data)
     }
 
     pub fn install(&self, disk: Disk) -> io::Result<()> {
@@ -57,8 +58,18 @@ impl Storage {
 
     /// No later power cut undoes anything that the folder holds now.
     pub fn forget_unsynced(&self) -> io::Result<()> {
-        Undo::beside(&self.data).forget()
+        with_streams(&self.data)?.iter().try_for_each(|folder| Undo::beside(folder).forget())
     }
+}
+
+fn cut_power(of_main: &Path) -> io::Result<()> {
+    with_streams(of_main)?.iter().try_for_each(|folder| Undo::beside(folder).cut_power(&mut rand::rng()))
+}
+
+fn with_streams(of_main: &Path) -> io::Result<Vec<PathBuf>> {
+    let names = folder::list(of_main).map_err(io::Error::other)?;
+    let streams = names.iter().filter(|name| stream_of(name).is_some()).map(|name| of_main.join(name));
+    Ok(streams.chain([of_main.to_owned()]).collect())
 }
 
 fn make_empty(folder: &Path) -> io::Result<()> {
@@ -74,6 +85,10 @@ fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     }
     for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
         let (source, target) = (entry.path(), to.join(entry.file_name()));
+        if source.is_dir() {
+            entry.file_name().to_str().and_then(stream_of).map_or(Ok(()), |_| copy_folder(&source, &target))?;
+            continue;
+        }
         let sealed = source.extension().is_some_and(|extension| extension == SEALED_EXTENSION);
         if_present(if sealed { fs::hard_link(source, target) } else { fs::copy(source, target).map(drop) })?;
     }

@@ -41,7 +41,11 @@ impl Gateway {
     /// As an operator does once the receiver's site is lost.
     async fn reset(&self) -> Result<()> {
         let mut client = ReceiverClient::new(self.shared.connect(&self.shared.receiver).await?);
-        timeout(SILENCE_MAX, client.reset_reader(ResetReaderRequest { reader: self.reader.into() })).await??;
+        timeout(
+            SILENCE_MAX,
+            client.reset_reader(ResetReaderRequest { reader: self.reader.into(), ..Default::default() }),
+        )
+        .await??;
         Ok(())
     }
 

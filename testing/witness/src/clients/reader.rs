@@ -37,7 +37,7 @@ pub async fn keep_describing(shared: Arc<Shared>) {
         shared.recorder.note(Event::DescribeAsked);
         let describe = async {
             let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
-            anyhow::Ok(client.describe(DescribeRequest {}).await?.into_inner().end_position)
+            anyhow::Ok(client.describe(DescribeRequest::default()).await?.into_inner().end_position)
         };
         if let Ok(Ok(end)) = timeout(SILENCE_MAX, describe).await {
             shared.recorder.note(Event::Described { end });

@@ -5,19 +5,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, Metadata};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use scree_base::NodeId;
+use scree_base::{NodeId, PublicKey, Signed, decode, encode};
 use scree_log::{LooseFile, Overlay, or_if_gone};
+use scree_node::layout::{stream_folder, stream_of};
 use scree_node::{folder, output};
-use scree_stream::{Backup, Digest, FORMAT, Settings};
+use scree_stream::{Backup, Declaration, Digest, FORMAT, MAIN, Settings};
 use serde::{Deserialize, Serialize};
 
 const DATA: &str = "data";
 const MANIFEST: &str = "manifest.json";
+const DAMAGED: &str = "its manifest is damaged";
 /// Each takes only what has changed during the last, so a copy that outruns the stream needs three or four.
 const PASSES_MAX: usize = 20;
 /// A file that was written this lately may be written again, and keep its time.
@@ -30,6 +32,12 @@ struct Manifest {
     settings: Settings,
     /// The digest of each file. Sealed segments have none, since the hash chain covers them.
     files: BTreeMap<String, Option<String>>,
+    /// The root key and the stream's declaration, in hexadecimal, unless it is `main`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    declaration: Option<String>,
+    /// In `main`'s, the other streams that this backup was to have.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    streams: Vec<String>,
 }
 
 struct Mirror<'a> {
@@ -46,10 +54,12 @@ struct Version {
     modified: SystemTime,
 }
 
-/// Copies until the copy opens whole, or lacks the same twice, which the original then lacks too. `target` must be empty.
-pub fn take(end: NodeId, settings: &Settings, source: &Path, target: &Path) -> Result<()> {
-    let copy = &target.join(DATA);
-    DirBuilder::new().mode(0o700).create(copy).with_context(|| format!("cannot create {}", copy.display()))?;
+/// Copies until the copy opens whole, or lacks the same twice, which the original then lacks too. `target` must have
+/// nothing of this stream. `streams` are the others that belong to the same backup.
+pub fn take(end: NodeId, settings: &Settings, source: &Path, target: &Path, streams: Vec<String>) -> Result<()> {
+    let (manifest_path, copy) = &places(target, settings.declaration.as_ref().map_or(MAIN, |it| &it.name));
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(copy);
+    created.with_context(|| format!("cannot create {}", copy.display()))?;
     let (mut mirror, mut last_lacked) = (Mirror { source, copy, files: BTreeMap::new() }, None);
     // The first pass may take hours, and only brings the copy near.
     mirror.pass()?;
@@ -65,18 +75,33 @@ pub fn take(end: NodeId, settings: &Settings, source: &Path, target: &Path) -> R
         }
     }
     let files = mirror.files.into_keys().map(|name| Ok((name.clone(), digest_of(copy, &name)?)));
-    let manifest = Manifest { end, settings: settings.clone(), files: files.collect::<Result<_>>()? };
-    output::sync_folders(std::slice::from_ref(copy))?;
-    output::write_synced(&target.join(MANIFEST), &serde_json::to_vec_pretty(&manifest)?)
+    let declaration = settings.declaration.as_ref().map(|it| hex::encode(encode(&(it.signer(), it.signed()))));
+    let manifest =
+        Manifest { end, settings: settings.clone(), files: files.collect::<Result<_>>()?, declaration, streams };
+    output::sync_folders(&[copy.clone(), target.join(DATA)])?;
+    output::write_synced(manifest_path, &serde_json::to_vec_pretty(&manifest)?)
 }
 
-/// Reads all of it, and changes nothing.
-pub fn verify(target: &Path) -> Result<Backup> {
-    let (path, copy) = (target.join(MANIFEST), &target.join(DATA));
-    let manifest =
-        fs::read(&path).with_context(|| format!("cannot read {MANIFEST}, which a backup gets at its end"))?;
-    let Manifest { end, settings, files } = serde_json::from_slice(&manifest).context("its manifest is damaged")?;
-    let names = BTreeSet::from_iter(folder::list(copy)?);
+/// Those that the backup has, or was to have.
+pub fn streams(target: &Path) -> Result<BTreeSet<String>> {
+    let names = folder::list(&target.join(DATA))?;
+    let mut streams = BTreeSet::from_iter(names.iter().filter_map(|name| stream_of(name)).map(str::to_owned));
+    if streams.is_empty() || names.len() > streams.len() || target.join(MANIFEST).exists() {
+        streams.extend(read_manifest(&target.join(MANIFEST))?.streams.into_iter().chain([MAIN.to_owned()]));
+    }
+    Ok(streams)
+}
+
+/// Reads all of one stream, and changes nothing.
+pub fn verify(target: &Path, stream: &str) -> Result<Backup> {
+    let (manifest_path, copy) = &places(target, stream);
+    let Manifest { end, mut settings, files, declaration, .. } = read_manifest(manifest_path)?;
+    if let Some(text) = declaration {
+        let read = || decode::<(PublicKey, Signed<Declaration>)>(&hex::decode(text).ok()?).ok();
+        settings.declaration = Some(read().and_then(|(root, it)| it.verify(&root).ok()).context(DAMAGED)?);
+    }
+    ensure!(settings.declaration.as_ref().map_or(MAIN, |it| &it.name) == stream, "its manifest is another stream's");
+    let names = BTreeSet::from_iter(folder::list(copy)?.into_iter().filter(|name| stream_of(name).is_none()));
     if let Some(stranger) = names.iter().find(|name| !files.contains_key(*name)) {
         bail!("{DATA}/{stranger} has been added to it");
     }
@@ -87,6 +112,20 @@ pub fn verify(target: &Path) -> Result<Backup> {
     let mut backup = open(end, &settings, copy)?;
     backup.read_all().context("cannot read its log")?;
     Ok(backup)
+}
+
+/// Its manifest and its files. These lie as in a data folder, so one restore brings back all streams.
+fn places(target: &Path, stream: &str) -> (PathBuf, PathBuf) {
+    match stream {
+        MAIN => (target.join(MANIFEST), target.join(DATA)),
+        _ => (stream_folder(target, stream).with_extension("json"), stream_folder(&target.join(DATA), stream)),
+    }
+}
+
+fn read_manifest(path: &Path) -> Result<Manifest> {
+    let name = path.file_name().unwrap_or_default().display();
+    let manifest = fs::read(path).with_context(|| format!("cannot read {name}, which a backup gets at its end"))?;
+    serde_json::from_slice(&manifest).context(DAMAGED)
 }
 
 fn open(end: NodeId, settings: &Settings, copy: &Path) -> Result<Backup> {

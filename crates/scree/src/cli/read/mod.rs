@@ -141,7 +141,7 @@ impl Read {
 
     /// A program that has closed the pipe may be waiting for this process to end, so it gets only one lease more.
     async fn await_confirmation(&self, channel: Channel, output: &Output, last: u64) -> Result<()> {
-        let request = PollRequest { reader: self.reader.clone().unwrap_or_default(), heartbeat: false };
+        let request = PollRequest { reader: self.reader.clone().unwrap_or_default(), ..PollRequest::default() };
         let (mut client, mut confirmed, began_at) = (ReceiverClient::new(channel), 0, Instant::now());
         let (mut busy_at, mut hint) = (began_at, Some(format!("keeping the lease until position {last} is confirmed")));
         loop {

@@ -1,0 +1,62 @@
+//! What the admin address has for each stream, under `/streams/NAME`.
+
+use std::sync::Arc;
+
+use axum::extract::{RawQuery, Request};
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use axum::routing::{any, get};
+use axum::{Json, Router};
+use scree_kafka::FrontEnd;
+use tonic::codegen::Service;
+
+use super::salvage::Entrance;
+use super::{intake, vouch};
+use crate::driver::Role;
+use crate::hosted::Hosted;
+use crate::intake_switch::IntakeSwitch;
+use crate::stream::Stream;
+use crate::watch::{Look, Watch, Watched};
+
+pub fn routes<R: Role>(
+    Stream { driver, store, .. }: &Stream<R>,
+    watch: Arc<Watch<R>>,
+    switch: Arc<IntakeSwitch>,
+    kafka: Option<Arc<FrontEnd>>,
+) -> Router {
+    let salvage = Entrance { driver: driver.clone(), store: store.clone(), intake: switch.clone(), kafka };
+    let (asked, ordered) = (watch.clone(), driver.clone());
+    let routes = Router::new()
+        .route("/status", get(async move |query| Json(asked.look(look_of(query)).await)))
+        .route("/history", get(async move || Json(watch.history())))
+        .merge(vouch::routes(store.clone(), driver.clone()))
+        .merge(salvage.routes());
+    match driver.inspect(|role, _| role.gauge().is_some()) {
+        true => routes.merge(intake::routes(move |is_closed| switch.set_closed(is_closed, &ordered))),
+        false => routes,
+    }
+}
+
+/// Those of all streams, open or not.
+pub(super) fn of_site(hosted: &Arc<Hosted>) -> Router {
+    let pass_on = |name: &str| {
+        let (hosted, name) = (hosted.clone(), name.to_owned());
+        any(async move |request: Request| match hosted.named(&name).and_then(|slot| slot.served()) {
+            Ok(open) => open.routes.clone().call(request).await.into_response(),
+            Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")).into_response(),
+        })
+    };
+    hosted
+        .slots()
+        .iter()
+        .fold(Router::new(), |routes, it| routes.nest_service(&format!("/streams/{}", it.name), pass_on(&it.name)))
+}
+
+pub(super) fn look_of(RawQuery(query): RawQuery) -> Look {
+    let has = |key| query.iter().flat_map(|it| it.split('&')).any(|pair| pair.split('=').next() == Some(key));
+    match (has("fresh"), has("unshown")) {
+        (true, _) => Look::Fresh,
+        (_, true) => Look::Unshown,
+        _ => Look::Shown,
+    }
+}

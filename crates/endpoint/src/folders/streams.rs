@@ -1,0 +1,49 @@
+//! Where a site keeps its streams beside `main`, and which it has ever had.
+//!
+//! Their folders lie inside `main`'s, so whatever is done to a disk as a whole is done to all streams.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use scree_base::{Charter, NodeId};
+use scree_node::layout::{stream_folder, stream_of};
+use scree_node::{Config, EndpointConfig, folder, key_file};
+use scree_stream::{MAIN, Settings};
+
+use super::data::anchor_path;
+
+/// The config as it would be if the stream `name` were the site's only one.
+pub fn stream_config(config: &Config, name: &str) -> Result<Config> {
+    if name == MAIN {
+        return Ok(config.clone());
+    }
+    let site = config.endpoint()?;
+    let own = site.streams.get(name).with_context(|| format!("{} has no stream {name}", config.path.display()))?;
+    let declaration = Some(own.read_declaration(name, &key_file::read_public(&config.root_key)?)?);
+    let [data, anchor] = usual_folders(config, name)?;
+    let (data, anchor) = (own.data.clone().unwrap_or(data), own.anchor.clone().unwrap_or(anchor));
+    ensure!(data != anchor, "`anchor` and `data` are the same folder, and the first must outlast the second");
+    let (stream, streams) = (Settings { declaration, ..own.stream.clone() }, BTreeMap::new());
+    let endpoint = EndpointConfig { data, anchor: Some(anchor), stream, streams, kafka: None, ..site.clone() };
+    Ok(Config { endpoint: Some(endpoint), ..config.clone() })
+}
+
+/// Inside `main`'s data folder, and inside its anchor.
+pub fn usual_folders(config: &Config, name: &str) -> Result<[PathBuf; 2]> {
+    Ok([stream_folder(&config.endpoint()?.data, name), stream_folder(&anchor_path(config)?, name)])
+}
+
+/// Those that have a folder at this site, and that the config leaves out.
+pub fn left_out_streams(config: &Config) -> Result<BTreeSet<String>> {
+    let endpoint = config.endpoint()?;
+    let names = [folder::list(&endpoint.data)?, folder::list(&anchor_path(config)?)?].concat();
+    let streams = names.iter().filter_map(|name| stream_of(name));
+    Ok(streams.filter(|&stream| !endpoint.streams.contains_key(stream)).map(str::to_owned).collect())
+}
+
+pub fn refuse_streams_in_groups(config: &Config, charter: &Charter) -> Result<()> {
+    let is_lone = [NodeId::SENDER, NodeId::RECEIVER].into_iter().all(|end| !charter.is_group(end));
+    ensure!(is_lone || config.endpoint()?.streams.is_empty(), "[endpoint.streams] cannot be used with groups yet");
+    Ok(())
+}

@@ -1,0 +1,97 @@
+//! Opens each stream beside `main` on a thread of its own, so that a folder that fails or hangs holds up no other.
+
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use scree_log::Disk;
+use scree_mesh::MeshEndpoint;
+use scree_net::{Clock, Handle};
+use scree_node::{Config, reload};
+use scree_stream::{Receiver, Sender};
+use tracing::Instrument;
+
+use crate::hosted::{Hosted, Open, Planned, Service};
+use crate::admin;
+use crate::driver::Role;
+use crate::folders::OpenLone;
+use crate::papers::Papers;
+use crate::site::exclusions::Exclusions;
+use crate::stream::{Site, Stream};
+use crate::watch::Watch;
+
+/// A start waits this long for the first tries, so that clients who come at once are not turned away.
+const FIRST_TRY_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A disk may come late. The gap doubles, since a try may read much of the log.
+const RETRY_GAP_MIN: Duration = Duration::from_secs(1);
+const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
+
+/// Gives the data folder and the anchor of the stream that a config describes.
+pub type LockFolders = Arc<dyn Fn(&Config) -> Result<[Arc<dyn Disk>; 2]> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Opener {
+    pub hosted: Arc<Hosted>,
+    pub lock_folders: LockFolders,
+    pub papers: Papers,
+    pub mesh_endpoint: Handle<MeshEndpoint>,
+    pub clock: Clock,
+    pub exclusions: Exclusions,
+    pub reloader: reload::Handle,
+    /// Runs the watches.
+    pub operators: tokio::runtime::Handle,
+}
+
+impl Opener {
+    pub fn start(self, streams: Vec<Planned>) -> Result<()> {
+        let (untried, all_tried) = mpsc::channel::<()>();
+        for stream in streams {
+            let (opener, untried) = (self.clone(), untried.clone());
+            thread::Builder::new().name("opener".into()).spawn(move || opener.keep_trying(&stream, untried))?;
+        }
+        drop(untried);
+        all_tried.recv_timeout(FIRST_TRY_WAIT_MAX).ok();
+        Ok(())
+    }
+
+    fn keep_trying(&self, stream: &Planned, untried: mpsc::Sender<()>) {
+        let (slot, mut untried, mut gap) = (&self.hosted.slots()[stream.slot], Some(untried), RETRY_GAP_MIN);
+        while let Err(error) = tracing::info_span!("stream", name = slot.name).in_scope(|| self.open(stream)) {
+            slot.note_obstacle(format!("{error:#}"));
+            untried.take();
+            thread::sleep(gap);
+            gap = RETRY_GAP_MAX.min(2 * gap);
+        }
+    }
+
+    fn open(&self, stream: &Planned) -> Result<()> {
+        match stream.config.role()? {
+            scree_stream::Role::Sender => self.open_as(stream, Sender::open, Service::sending),
+            scree_stream::Role::Receiver => self.open_as(stream, Receiver::open, Service::receiving),
+        }
+    }
+
+    fn open_as<R: Role>(
+        &self,
+        Planned { slot, config, port, usual_folders }: &Planned,
+        open_lone: OpenLone<R::End>,
+        service: fn(&Stream<R>, &Site) -> Service,
+    ) -> Result<()> {
+        let (folders, identity) = ((self.lock_folders)(config)?, &self.hosted.identity());
+        let (papers, mesh_endpoint) =
+            (&self.papers.of_stream(folders.clone(), usual_folders)?, self.mesh_endpoint.clone());
+        let site =
+            Site { config, identity, papers, mesh_endpoint, port: *port, clock: self.clock, peers: None, roster: None };
+        let stream = Stream::<R>::start(&site, folders, open_lone)?;
+        let (driver, log) = (stream.driver.clone(), stream.store.log().clone());
+        let (exclusions, reloader) = (self.exclusions.clone(), self.reloader.clone());
+        let watch = Watch::new(papers.clone(), driver, exclusions, reloader, Default::default(), log, config)?;
+        let watching = watch.clone().run_for_stream(self.mesh_endpoint.clone(), Default::default());
+        self.operators.spawn(watching.in_current_span());
+        self.operators.spawn(watch.clone().follow_readers(stream.store.clone()));
+        let routes = admin::stream::routes(&stream, watch.clone(), papers.intake.clone(), None);
+        self.hosted.admit(*slot, Open { service: service(&stream, &site), watch, routes });
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! A site's streams beside `main`, as the topology plans them and as the config hosts them.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use scree_base::{Lane, NodeId, PublicKey, Signed, Verified, decode};
+use scree_stream::Declaration;
+use serde::{Deserialize, Serialize};
+
+use crate::{input, layout};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Class {
+    Live,
+    #[default]
+    Bulk,
+}
+
+/// Under `streams` in the topology.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlannedStream {
+    pub from: NodeId,
+    #[serde(default)]
+    pub class: Class,
+}
+
+/// `[endpoint.streams.NAME]`
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StreamConfig {
+    pub declaration: PathBuf,
+    /// In place of its folder inside `main`'s data folder.
+    pub data: Option<PathBuf>,
+    /// In place of its folder inside `main`'s anchor.
+    pub anchor: Option<PathBuf>,
+    #[serde(default)]
+    pub class: Class,
+    /// As `[endpoint.stream]` is for `main`.
+    #[serde(default)]
+    pub stream: scree_stream::Settings,
+}
+
+impl From<Class> for Lane {
+    fn from(class: Class) -> Lane {
+        if class == Class::Live { Lane::Live } else { Lane::Bulk }
+    }
+}
+
+impl StreamConfig {
+    /// With the usual files.
+    pub fn new(name: &str, class: Class, stream: scree_stream::Settings) -> StreamConfig {
+        StreamConfig { declaration: layout::declaration(name).into(), data: None, anchor: None, class, stream }
+    }
+
+    pub fn read_declaration(&self, name: &str, root: &PublicKey) -> Result<Verified<Declaration>> {
+        let path = self.declaration.display();
+        let signed = decode::<Signed<Declaration>>(&input::PROOF.read(&self.declaration)?);
+        let signed = signed.with_context(|| format!("{path} is no declaration ({})", input::BINARY))?;
+        let declaration = signed.verify(root).with_context(|| format!("the root key has not signed {path}"))?;
+        ensure!(declaration.name == name, "{path} declares {}, and not {name}", declaration.name);
+        Ok(declaration)
+    }
+}

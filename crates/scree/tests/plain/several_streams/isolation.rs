@@ -1,0 +1,79 @@
+//! What befalls one stream stops no other.
+
+use std::fs;
+
+use tonic::Code;
+
+use super::{init, message, read, running, save, submit};
+use crate::mesh::wait_until;
+
+#[test]
+fn a_stream_whose_folder_cannot_be_opened_holds_up_no_other_and_opens_once_it_can() {
+    let mut mesh = running();
+    let (folder, away) = (mesh.path("sender/data/stream-history"), mesh.path("away"));
+    mesh.kill("sender");
+    fs::rename(&folder, &away).and_then(|()| fs::write(&folder, "no folder")).unwrap();
+    mesh.fail("check --config sender/config.toml", "", "the stream history would not open");
+    mesh.start("sender");
+    save(&mesh, "sender", "main", 2);
+    save(&mesh, "receiver", "results", 2);
+    assert_eq!(submit(&mesh, "sender", vec![message("history", 2)]).unwrap_err().code(), Code::Unavailable);
+    assert_eq!(mesh.await_findings("sender", &["stream_not_open"]).0, 2);
+    assert_eq!(mesh.get("sender", "/healthz").0, 503);
+    let metrics = mesh.get("sender", "/metrics").1;
+    assert!(metrics.contains("scree_health{stream=\"history\"} 2\n"), "{metrics}");
+    assert!(metrics.contains("scree_saved_position{stream=\"results\"} 2\n"), "{metrics}");
+    mesh.fail(&format!("drain {}", mesh.at(&["sender"])), "", "the stream history is not open");
+
+    fs::remove_file(&folder).and_then(|()| fs::rename(&away, &folder)).unwrap();
+    save(&mesh, "sender", "history", 2);
+    assert_eq!(read(&mesh, "receiver", "history").unwrap(), ["history 1", "history 2"]);
+}
+
+#[test]
+fn swapped_folders_are_not_opened() {
+    let mut mesh = init();
+    mesh.configure("sender", |config| {
+        for (own, other) in config.endpoint.as_mut().unwrap().streams.values_mut().zip(["results", "history"]) {
+            own.data = Some(format!("data/stream-{other}").into());
+        }
+    });
+    mesh.fail("check --config sender/config.toml", "", "another of this site's streams");
+    mesh.start_all();
+    save(&mesh, "sender", "main", 1);
+    let words = mesh.await_findings("sender", &["stream_not_open", "stream_not_open"]).1;
+    assert!(words.contains("another of this site's streams"), "{words}");
+}
+
+#[test]
+fn a_stream_without_its_declaration_holds_up_no_other() {
+    let mut mesh = init();
+    fs::remove_file(mesh.path("sender/history.stream")).unwrap();
+    mesh.start_all();
+    save(&mesh, "receiver", "results", 1);
+    assert!(mesh.await_findings("sender", &["stream_not_open"]).1.contains("history.stream"));
+}
+
+/// Such a stop makes `main` leave the mesh.
+#[test]
+fn a_stream_that_has_lost_its_anchor_stops_alone_and_is_reinstated_by_name() {
+    let mut mesh = running();
+    mesh.kill("sender");
+    for folder in ["data", "config.anchor"] {
+        fs::remove_dir_all(mesh.path(&format!("sender/{folder}/stream-history"))).unwrap();
+    }
+    mesh.start("sender");
+    wait_until("it stops", || mesh.status("sender")["streams"]["history"]["state"] == "stopped");
+    assert!(mesh.await_findings("sender", &["stopped"]).1.contains("`--stream history`"));
+    (2..5).for_each(|seq| {
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        save(&mesh, "sender", "main", seq);
+    });
+
+    mesh.fail("reinstate --overrule --stream history --config sender/config.toml", "", "another process");
+    mesh.kill("sender");
+    mesh.succeed("reinstate --overrule --allow-plain-clients --stream history --config sender/config.toml", "");
+    mesh.start("sender");
+    save(&mesh, "sender", "history", 2);
+    assert_eq!(read(&mesh, "receiver", "history").unwrap(), ["history 1", "history 2"]);
+}
