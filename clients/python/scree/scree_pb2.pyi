@@ -7,20 +7,22 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class SubmitRequest(_message.Message):
-    __slots__ = ("producer", "first_seq", "payloads", "after", "attributes", "positions_from")
+    __slots__ = ("producer", "first_seq", "payloads", "after", "attributes", "positions_from", "stream")
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
     FIRST_SEQ_FIELD_NUMBER: _ClassVar[int]
     PAYLOADS_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     ATTRIBUTES_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FROM_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     producer: str
     first_seq: int
     payloads: _containers.RepeatedScalarFieldContainer[bytes]
     after: Bookmark
     attributes: _containers.RepeatedCompositeFieldContainer[Attributes]
     positions_from: int
-    def __init__(self, producer: _Optional[str] = ..., first_seq: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., after: _Optional[_Union[Bookmark, _Mapping]] = ..., attributes: _Optional[_Iterable[_Union[Attributes, _Mapping]]] = ..., positions_from: _Optional[int] = ...) -> None: ...
+    stream: str
+    def __init__(self, producer: _Optional[str] = ..., first_seq: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., after: _Optional[_Union[Bookmark, _Mapping]] = ..., attributes: _Optional[_Iterable[_Union[Attributes, _Mapping]]] = ..., positions_from: _Optional[int] = ..., stream: _Optional[str] = ...) -> None: ...
 
 class Attributes(_message.Message):
     __slots__ = ("deadline_unix_us", "created_unix_us", "key", "headers", "is_null", "is_time_of_attempt")
@@ -55,7 +57,7 @@ class Bookmark(_message.Message):
     def __init__(self, seq: _Optional[int] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ("accepted_through", "saved_through", "refusal", "receipt", "verified_through", "bookmark", "positions", "is_keepalive")
+    __slots__ = ("accepted_through", "saved_through", "refusal", "receipt", "verified_through", "bookmark", "positions", "is_keepalive", "stream")
     ACCEPTED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
@@ -64,6 +66,7 @@ class SubmitResponse(_message.Message):
     BOOKMARK_FIELD_NUMBER: _ClassVar[int]
     POSITIONS_FIELD_NUMBER: _ClassVar[int]
     IS_KEEPALIVE_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     accepted_through: int
     saved_through: int
     refusal: Refusal
@@ -72,7 +75,8 @@ class SubmitResponse(_message.Message):
     bookmark: Bookmark
     positions: _containers.RepeatedCompositeFieldContainer[Placement]
     is_keepalive: bool
-    def __init__(self, accepted_through: _Optional[int] = ..., saved_through: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., receipt: _Optional[bytes] = ..., verified_through: _Optional[int] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., positions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ..., is_keepalive: bool = ...) -> None: ...
+    stream: str
+    def __init__(self, accepted_through: _Optional[int] = ..., saved_through: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., receipt: _Optional[bytes] = ..., verified_through: _Optional[int] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ..., positions: _Optional[_Iterable[_Union[Placement, _Mapping]]] = ..., is_keepalive: bool = ..., stream: _Optional[str] = ...) -> None: ...
 
 class Placement(_message.Message):
     __slots__ = ("first_seq", "count", "first_position")
@@ -111,7 +115,7 @@ class Refusal(_message.Message):
     def __init__(self, reason: _Optional[_Union[Refusal.Reason, str]] = ..., next_seq: _Optional[int] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("from_position", "allow_behind", "stop_at_end", "reader", "after", "heartbeat_ms", "exclusive", "fencing_token", "done_through", "wants_end_position")
+    __slots__ = ("from_position", "allow_behind", "stop_at_end", "reader", "after", "heartbeat_ms", "exclusive", "fencing_token", "done_through", "wants_end_position", "stream")
     FROM_POSITION_FIELD_NUMBER: _ClassVar[int]
     ALLOW_BEHIND_FIELD_NUMBER: _ClassVar[int]
     STOP_AT_END_FIELD_NUMBER: _ClassVar[int]
@@ -122,6 +126,7 @@ class ReadRequest(_message.Message):
     FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
     DONE_THROUGH_FIELD_NUMBER: _ClassVar[int]
     WANTS_END_POSITION_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     from_position: int
     allow_behind: bool
     stop_at_end: bool
@@ -132,7 +137,8 @@ class ReadRequest(_message.Message):
     fencing_token: str
     done_through: int
     wants_end_position: bool
-    def __init__(self, from_position: _Optional[int] = ..., allow_behind: bool = ..., stop_at_end: bool = ..., reader: _Optional[str] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., heartbeat_ms: _Optional[int] = ..., exclusive: bool = ..., fencing_token: _Optional[str] = ..., done_through: _Optional[int] = ..., wants_end_position: bool = ...) -> None: ...
+    stream: str
+    def __init__(self, from_position: _Optional[int] = ..., allow_behind: bool = ..., stop_at_end: bool = ..., reader: _Optional[str] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., heartbeat_ms: _Optional[int] = ..., exclusive: bool = ..., fencing_token: _Optional[str] = ..., done_through: _Optional[int] = ..., wants_end_position: bool = ..., stream: _Optional[str] = ...) -> None: ...
 
 class Mark(_message.Message):
     __slots__ = ("position", "digest")
@@ -143,7 +149,7 @@ class Mark(_message.Message):
     def __init__(self, position: _Optional[int] = ..., digest: _Optional[bytes] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("messages", "heartbeat", "fencing_token", "from_position", "end_position", "is_keepalive", "is_at_end")
+    __slots__ = ("messages", "heartbeat", "fencing_token", "from_position", "end_position", "is_keepalive", "is_at_end", "stream")
     MESSAGES_FIELD_NUMBER: _ClassVar[int]
     HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -151,6 +157,7 @@ class ReadResponse(_message.Message):
     END_POSITION_FIELD_NUMBER: _ClassVar[int]
     IS_KEEPALIVE_FIELD_NUMBER: _ClassVar[int]
     IS_AT_END_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     messages: _containers.RepeatedCompositeFieldContainer[Message]
     heartbeat: Heartbeat
     fencing_token: str
@@ -158,7 +165,8 @@ class ReadResponse(_message.Message):
     end_position: int
     is_keepalive: bool
     is_at_end: bool
-    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., fencing_token: _Optional[str] = ..., from_position: _Optional[int] = ..., end_position: _Optional[int] = ..., is_keepalive: bool = ..., is_at_end: bool = ...) -> None: ...
+    stream: str
+    def __init__(self, messages: _Optional[_Iterable[_Union[Message, _Mapping]]] = ..., heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., fencing_token: _Optional[str] = ..., from_position: _Optional[int] = ..., end_position: _Optional[int] = ..., is_keepalive: bool = ..., is_at_end: bool = ..., stream: _Optional[str] = ...) -> None: ...
 
 class Heartbeat(_message.Message):
     __slots__ = ("end_position", "sender_heard_ms_ago", "catching_up", "sent_unix_us")
@@ -191,61 +199,77 @@ class Message(_message.Message):
     def __init__(self, position: _Optional[int] = ..., producer: _Optional[str] = ..., seq: _Optional[int] = ..., payload: _Optional[bytes] = ..., digest: _Optional[bytes] = ..., accepted_unix_us: _Optional[int] = ..., attributes: _Optional[_Union[Attributes, _Mapping]] = ...) -> None: ...
 
 class ConfirmRequest(_message.Message):
-    __slots__ = ("reader", "position", "after", "fencing_token", "done_earlier")
+    __slots__ = ("reader", "position", "after", "fencing_token", "done_earlier", "stream")
     READER_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
     DONE_EARLIER_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     reader: str
     position: int
     after: Mark
     fencing_token: str
     done_earlier: bool
-    def __init__(self, reader: _Optional[str] = ..., position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., fencing_token: _Optional[str] = ..., done_earlier: bool = ...) -> None: ...
+    stream: str
+    def __init__(self, reader: _Optional[str] = ..., position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., fencing_token: _Optional[str] = ..., done_earlier: bool = ..., stream: _Optional[str] = ...) -> None: ...
 
 class ConfirmResponse(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("stream",)
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    def __init__(self, stream: _Optional[str] = ...) -> None: ...
 
 class ResetReaderRequest(_message.Message):
-    __slots__ = ("reader",)
+    __slots__ = ("reader", "stream")
     READER_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     reader: str
-    def __init__(self, reader: _Optional[str] = ...) -> None: ...
+    stream: str
+    def __init__(self, reader: _Optional[str] = ..., stream: _Optional[str] = ...) -> None: ...
 
 class ResetReaderResponse(_message.Message):
-    __slots__ = ("notice",)
+    __slots__ = ("notice", "stream")
     NOTICE_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     notice: str
-    def __init__(self, notice: _Optional[str] = ...) -> None: ...
+    stream: str
+    def __init__(self, notice: _Optional[str] = ..., stream: _Optional[str] = ...) -> None: ...
 
 class PollRequest(_message.Message):
-    __slots__ = ("heartbeat", "reader")
+    __slots__ = ("heartbeat", "reader", "stream")
     HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     READER_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     heartbeat: bool
     reader: str
-    def __init__(self, heartbeat: bool = ..., reader: _Optional[str] = ...) -> None: ...
+    stream: str
+    def __init__(self, heartbeat: bool = ..., reader: _Optional[str] = ..., stream: _Optional[str] = ...) -> None: ...
 
 class PollResponse(_message.Message):
-    __slots__ = ("heartbeat", "confirmed_through", "is_leased")
+    __slots__ = ("heartbeat", "confirmed_through", "is_leased", "stream")
     HEARTBEAT_FIELD_NUMBER: _ClassVar[int]
     CONFIRMED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     IS_LEASED_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     heartbeat: Heartbeat
     confirmed_through: int
     is_leased: bool
-    def __init__(self, heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., confirmed_through: _Optional[int] = ..., is_leased: bool = ...) -> None: ...
+    stream: str
+    def __init__(self, heartbeat: _Optional[_Union[Heartbeat, _Mapping]] = ..., confirmed_through: _Optional[int] = ..., is_leased: bool = ..., stream: _Optional[str] = ...) -> None: ...
 
 class DescribeRequest(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("stream",)
+    STREAM_FIELD_NUMBER: _ClassVar[int]
+    stream: str
+    def __init__(self, stream: _Optional[str] = ...) -> None: ...
 
 class DescribeResponse(_message.Message):
-    __slots__ = ("first_position", "end_position")
+    __slots__ = ("first_position", "end_position", "stream")
     FIRST_POSITION_FIELD_NUMBER: _ClassVar[int]
     END_POSITION_FIELD_NUMBER: _ClassVar[int]
+    STREAM_FIELD_NUMBER: _ClassVar[int]
     first_position: int
     end_position: int
-    def __init__(self, first_position: _Optional[int] = ..., end_position: _Optional[int] = ...) -> None: ...
+    stream: str
+    def __init__(self, first_position: _Optional[int] = ..., end_position: _Optional[int] = ..., stream: _Optional[str] = ...) -> None: ...

@@ -43,6 +43,7 @@ use scree_node::{Config, config, reload};
 use scree_stream::{Receiver, Sender, Stop};
 
 use self::admin::Admin;
+pub use self::admin::site_status::STREAM_FINDINGS;
 use self::driver::{Driver, Role};
 pub use self::folders::data::{
     anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor, make_units_anchor,
@@ -51,12 +52,11 @@ pub use self::folders::rehearsal::{rehearse_start, starts_as_member};
 pub use self::folders::shown_stop::last_shown_stop;
 pub use self::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config};
 use self::folders::{OpenLone, data, rehearsal, upgrade};
-pub use self::opener::LockFolders;
-use self::opener::Opener;
-pub use self::admin::site_status::STREAM_FINDINGS;
 use self::hosted::{Hosted, Open, Service};
 use self::kafka::Kafka;
 use self::member::{Joining, Parts};
+pub use self::opener::LockFolders;
+use self::opener::Opener;
 use self::papers::Papers;
 use self::site::case_post::CasePost;
 use self::site::exclusions::Exclusions;

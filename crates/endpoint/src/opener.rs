@@ -12,10 +12,10 @@ use scree_node::{Config, reload};
 use scree_stream::{Receiver, Sender};
 use tracing::Instrument;
 
-use crate::hosted::{Hosted, Open, Planned, Service};
 use crate::admin;
 use crate::driver::Role;
 use crate::folders::OpenLone;
+use crate::hosted::{Hosted, Open, Planned, Service};
 use crate::papers::Papers;
 use crate::site::exclusions::Exclusions;
 use crate::stream::{Site, Stream};

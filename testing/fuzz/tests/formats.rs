@@ -33,7 +33,8 @@ fn the_longest_statuses_fit_the_mesh_endpoint() {
 /// The carrier keeps the number of streams in the other bits.
 #[test]
 fn a_status_begins_with_0_or_1() {
-    let [mut senders, mut receivers] = [encode(&fullest(decode::<SenderStatus>)), encode(&fullest(decode::<ReceiverStatus>))];
+    let [mut senders, mut receivers] =
+        [encode(&fullest(decode::<SenderStatus>)), encode(&fullest(decode::<ReceiverStatus>))];
     (senders[0], receivers[0]) = (2, 2);
     assert!(decode::<SenderStatus>(&senders).is_err() && decode::<ReceiverStatus>(&receivers).is_err());
 }

@@ -40,4 +40,3 @@ impl<R: Role> Watched for Watch<R> {
         families.add(status, samples.survey.as_deref(), &samples.waits, self.exclusions.count());
     }
 }
-
