@@ -364,7 +364,6 @@ def test_a_producers_limits_may_be_any_number(plant):
         assert producer.submit(b"open").position(PATIENCE_S) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/attacking-the-receivers-fixes.md")
 def test_the_ticket_of_a_closed_producer_holds_no_file_descriptor(plant):
     program = f"""
 import os, scree, time
@@ -372,6 +371,21 @@ tickets = []
 for number in range(50):
     with scree.Producer("{plant.sender_api}", f"desk-{{number}}") as producer:
         tickets.append(producer.submit(b"open"))
+time.sleep(1)
+print(len(os.listdir("/proc/self/fd")))
+"""
+    assert int(run_python(program)) < 50
+
+
+def test_nor_does_a_closed_reader(plant):
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        producer.send(b"open")
+    program = f"""
+import os, scree, time
+readers = []
+for number in range(50):
+    with scree.Reader("{plant.receiver_api}", on_heartbeat=[None, id][number % 2]) as reader:
+        readers.append((reader, next(reader)))
 time.sleep(1)
 print(len(os.listdir("/proc/self/fd")))
 """

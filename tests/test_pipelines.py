@@ -4,6 +4,7 @@ import json
 import os
 import select
 import shlex
+import shutil
 import signal
 import socket
 import subprocess
@@ -347,6 +348,66 @@ def test_a_restart_of_the_receiver_gives_a_lone_gateway_no_line_twice(plant, sta
     plant.start(stack, "receiver")
     assert read.wait(PATIENCE_S) == 0
     assert [mark[:2] for mark in (folder / "acts").read_text().split()] == ["1:", "2:", "3:"]
+
+
+def displace_unseen(plant, stack, folder, read):
+    """A successor takes over from the frozen read and dies. The receiver is restored, and gets a further command."""
+    disk = plant.path("receiver", "")
+    eventually(lambda: run_scree("status", "--at", plant.sender_admin).returncode == 0)
+    plant.processes["receiver"].send_signal(signal.SIGSTOP)
+    shutil.copytree(disk, folder / "snapshot")
+    plant.processes["receiver"].send_signal(signal.SIGCONT)
+    kill(plant, "r0")
+    read.send_signal(signal.SIGSTOP)
+    stack.callback(read.send_signal, signal.SIGCONT)
+    PlainReader(stack, plant).lease(from_position=1)
+    kill(plant, "receiver")
+    shutil.rmtree(disk)
+    shutil.move(folder / "snapshot", disk)
+    for node in ["receiver", "r0"]:
+        plant.start(stack, node)
+    with scree.Producer(plant.sender_api, "late") as producer:
+        producer.send(b"close")
+    read.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("batch", ["1", "7"])
+@pytest.mark.parametrize("is_refused", [True, False])
+def test_a_child_gets_nothing_past_a_line_that_an_unseen_successor_may_have_fenced(
+    plant, stack, folder, batch, is_refused
+):
+    send(plant, 1)
+    script = f"""read -r first _; echo has "$first" >&2
+(until [ -e {folder}/go ]; do sleep 0.1; kill -0 $$ || exit; done; {"exit" if is_refused else "true"}; echo "$first") &
+while read -r mark _; do echo has "$mark" >&2; echo "$mark"; done; touch {folder}/go"""
+    with open(folder / "said", "w") as said:
+        words = command(plant, *EXCLUSIVE, "--follow", "--batch", batch, "--exec", "sh", "-c", script)
+        read = start(stack, words, stderr=said)
+
+    def had():
+        return [line[4:6] for line in (folder / "said").read_text().splitlines() if line.startswith("has")]
+
+    eventually(had)
+    displace_unseen(plant, stack, folder, read)
+    eventually(lambda: (folder / "said").read_text().count("the active reader") == 2)
+    time.sleep(1)
+    assert (had(), standing(plant).confirmed_through) == (["1:"], 0)
+    (folder / "go").touch()
+    if is_refused:
+        read.terminate()
+        assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"1:")
+    else:
+        eventually(lambda: standing(plant).confirmed_through == 2)
+        assert had() == ["1:", "2:"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restored-receiver-has-two-holders.md")
+def test_nor_does_a_pipeline(plant, stack, folder):
+    send(plant, 1)
+    read = follow(stack, plant, *EXCLUSIVE)
+    read.stdout.readline()
+    displace_unseen(plant, stack, folder, read)
+    assert not (select.select([read.stdout], [], [], 10)[0] and read.stdout.readline().startswith(b"2:"))
 
 
 @pytest.mark.parametrize("batch", [1, 7])

@@ -5,16 +5,13 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: **4 losses, 9 wrong answers and 5 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+Worst first: **4 losses, 7 wrong answers and 5 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
 
-[A patch](../patches/five-open-finds.patch) against 2db2f0ad has fixes and tests for five of these: a salvage's order and its loose files, the named pipe, a closed Python client's descriptors,
-and the unseen takeover under `scree read --exec`. It is not merged, since only its own tests have run, and one of those was changed afterwards. Its option `--stream ID` needs another name, since
-several streams will want that one.
 What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
 
 | kind | bug | test | next |
 |---|---|---|---|
-| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover; the libraries repeat instead, but [`scree read` does not](../attacking-the-receivers-fixes.md) |
+| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover; the libraries repeat instead, and `--exec` waits, but [a pipeline does not](../attacking-the-receivers-fixes.md) |
 | loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | **none** that fails | mended [within parity's reach](../local-parity.md) |
 | loss | [a salvage takes rot in a data folder's last batch for a torn write](salvage-passes-over-damage.md) | **none** | the anchor has that batch too |
 | loss | [the newest evidence, and a key's after its 32nd, go with a single sender's machine](evidence-goes-with-the-senders-disk.md) | **none** | the receiver has the rest |
@@ -23,12 +20,10 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | **none** | bookmarks close it |
 | wrong | [a line that a filter holds, or that a killed or stopped read leaves in its pipe, goes out of date](lines-go-stale-in-a-pipe.md) | **none** | the read takes back all others |
 | wrong | [after SIGKILL of a read, the program of `--exec` works on beside the standby](../answering-for-each-line.md) | **none**; by reading | other signals are passed on |
-| wrong | [a salvage does not check the stream of a file that was moved out of its folder](salvage-passes-over-damage.md) | **none** | folders and anchors are checked |
-| wrong | [a salvage can change the order among producers](../attacking-the-senders-fixes.md#lesser-finds-not-mended) | **none**; by reading | not tried |
 | wrong | [rot is called lost while its parity gives read errors](../local-parity.md) | **none** | the next retry ends it |
 | wrong | [unproven files beyond the limits are pruned early, or said to be copied when they are not](../unproven-files.md) | **none** | not tried |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | **none** that fails | [a bound in time](../asking-at-each-start.md), and the answers are not signed |
-| security | [a named pipe in place of a TLS file blocks all later revocations](../attacking-the-senders-fixes.md#lesser-finds-not-mended) | **none** | not tried |
+| security | [a hung mount under a TLS file blocks all later revocations](../attacking-the-senders-fixes.md#lesser-finds-not-mended) | **none**; by reading | a named pipe is refused |
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade, and can pass by hand](fork-without-digests-revives-a-key.md) | **none** | other forks are refused |
 | security | [a resumed or misled relay keeps a withdrawn key for 31 rounds](../resting-and-proving.md); **new with the resting calls** | **none** | mend or revert the rests; the watch for a step of the clock is untested too |
 | security | [`checksums` confirms guesses at pruned messages](../comparing-repeats.md); **new with a fix** | **none** | not tried |
@@ -47,7 +42,6 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | stop | [a clock that leaps ahead refuses TLS clients](known-at-cdcd9d7f.md) (K82) | `EXPIRED` in `tests/test_clocks.py` | it looks like a clock that is put right |
 | stop | [a backup that is too old to be checked stops both ends](../../docs/known-issues.md#recovery) | `a_true_backup_that_is_too_old_to_judge_stops_nothing` | nothing in it can tell |
 | stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md) | named in each | traced; lifting either would admit a real restore or twin |
-| small | [a closed Python client holds two file descriptors](../attacking-the-receivers-fixes.md); **new with a fix** | `test_the_ticket_of_a_closed_producer...` | it keeps its runtime's handle |
 | small | [a corrupt neighbour adds 20 s to a start](../asking-at-each-start.md); **new with a fix** | **none** | |
 | small | [files that were moved out at a follower stay "unproven" at the far end](../unproven-files.md) | **none** | its next session ends it |
 | small | [droppers are suspected late, and a thief of its key can get a relay suspected](../accused-and-witnesses.md) | `every_such_dropper_is_suspected_by_its_fourth_drop` | partly mended |

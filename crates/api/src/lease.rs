@@ -72,6 +72,6 @@ pub fn is_fenced(status: &tonic::Status) -> bool {
 }
 
 /// The front of a token. A holder gets one of another generation only from a receiver that may have been restored.
-pub(crate) fn generation_of(token: &str) -> Option<&str> {
+pub fn generation_of(token: &str) -> Option<&str> {
     token.rsplitn(3, '-').last()
 }

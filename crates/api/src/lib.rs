@@ -47,7 +47,7 @@ pub use channel::{
 };
 pub use control::Pulse;
 pub use leader::LEADER_SERVICE;
-pub use lease::is_fenced;
+pub use lease::{generation_of, is_fenced};
 pub use message::Draft;
 pub use producer::{Producer, dated_name};
 pub use progress::{ProducerError, Progress};

@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use tokio::sync::watch;
-use tokio::task::JoinHandle;
+use tokio::sync::{oneshot, watch};
 
 use crate::channel::Channel;
 use crate::intake::{Intake, Queued};
@@ -25,7 +24,8 @@ pub fn dated_name(label: &str) -> String {
 pub struct Producer {
     input: Input,
     progress: watch::Receiver<Progress>,
-    task: JoinHandle<Result<(), ProducerError>>,
+    /// The task's own handle would keep the file descriptors of its runtime open after that has ended.
+    outcome: oneshot::Receiver<Result<(), ProducerError>>,
 }
 
 /// The input ends when this is dropped.
@@ -63,7 +63,9 @@ impl Producer {
     pub fn with_options(channel: impl Into<Channel>, name: String, options: Options) -> Producer {
         let intake = Arc::new(Intake::new(options.after.seq, options.unsaved_max, options.unsaved_bytes_max));
         let (submitter, progress) = Submitter::new(channel.into(), name, options, intake.clone());
-        Producer { input: Input(intake), progress, task: tokio::spawn(submitter.run()) }
+        let (report, outcome) = oneshot::channel();
+        tokio::spawn(async { report.send(submitter.run().await).ok() });
+        Producer { input: Input(intake), progress, outcome }
     }
 
     /// Waits while too much is unsaved. That it returns says nothing about the message's fate.
@@ -135,7 +137,7 @@ impl Producer {
     /// Waits until every message is saved, and every ticket that is kept has its answer.
     pub async fn finish(self) -> Result<Progress, ProducerError> {
         drop(self.input);
-        self.task.await.map_err(|_| ProducerError::Stopped)??;
+        self.outcome.await.map_err(|_| ProducerError::Stopped)??;
         Ok(self.progress.borrow().clone())
     }
 

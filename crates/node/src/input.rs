@@ -1,11 +1,13 @@
-//! Reads the files that people hand to Scree. A file may be a link or a pipe, and text may come from any editor.
+//! Reads the files that people hand to Scree. A file may be a link, a command may be given a pipe, and text may come from any editor.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
 
 /// What a file is called in errors, and the size beyond which it must be some other file.
@@ -31,6 +33,26 @@ pub const TOPOLOGY: Kind = Kind { name: "the topology ", mib_max: 512 };
 /// For the error about a signed file that does not parse.
 pub const BINARY: &str = "such a file is binary, and is spoilt if it is edited or copied as text";
 
+static TAKES_PIPES: AtomicBool = AtomicBool::new(true);
+
+/// From now on this process reads only regular files. It is for a node, whose reload would wait for a pipe's writer for
+/// good, and for the check of one.
+pub fn refuse_pipes() {
+    TAKES_PIPES.store(false, Relaxed);
+}
+
+fn open_file(path: &Path) -> Result<File> {
+    if TAKES_PIPES.load(Relaxed) {
+        return Ok(File::open(path)?);
+    }
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NOCTTY | OFlags::NONBLOCK;
+    let file = File::from(rustix::fs::open(path, flags, Mode::empty()).map_err(io::Error::from)?);
+    let kind = file.metadata()?.file_type();
+    // The first read of a folder fails with better words.
+    ensure!(kind.is_file() || kind.is_dir(), "it is not a regular file");
+    Ok(file)
+}
+
 impl Kind {
     pub const fn bytes_max(self) -> u64 {
         self.mib_max << 20
@@ -38,7 +60,7 @@ impl Kind {
 
     pub fn read(self, path: &Path) -> Result<Vec<u8>> {
         let read = || {
-            let (file, bytes_max, mut bytes) = (File::open(path)?, self.bytes_max(), Vec::new());
+            let (file, bytes_max, mut bytes) = (open_file(path)?, self.bytes_max(), Vec::new());
             // A pipe or a device states no length.
             let fits = file.metadata()?.len() <= bytes_max
                 && file.take(bytes_max + 1).read_to_end(&mut bytes)? as u64 <= bytes_max;
@@ -52,7 +74,7 @@ impl Kind {
     /// For a file that is not to be held in memory. What is beyond the largest size is left out.
     pub fn open(self, path: &Path) -> Result<impl BufRead + use<>> {
         let open = || {
-            let mut file = BufReader::new(File::open(path)?.take(self.bytes_max()));
+            let mut file = BufReader::new(open_file(path)?.take(self.bytes_max()));
             ensure!(!file.fill_buf()?.is_empty(), "it is empty");
             Ok(file)
         };

@@ -18,7 +18,7 @@ use scree_net::{Clock, Identity};
 use crate::clock_steps::ClockSteps;
 use crate::courier::Courier;
 use crate::expiry::{DAY_S, Expiry};
-use crate::{Config, Standing, charter_file, issue_notes, key_file, key_notes, next_key, process, published};
+use crate::{Config, Standing, charter_file, input, issue_notes, key_file, key_notes, next_key, process, published};
 
 /// A charter that is due for renewal earns one line in the log a day.
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);
@@ -69,6 +69,7 @@ pub fn start(
         complaints: handle.complaints.clone(),
         reach: handle.reach.clone(),
     };
+    input::refuse_pipes();
     reloader.settle();
     thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called, steps))?;
     Ok(handle)

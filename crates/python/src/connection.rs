@@ -27,7 +27,7 @@ impl Connection {
     fn open(&self, address: String, tls: Option<[Vec<u8>; 3]>) -> PyResult<Pending> {
         let (worker, slot) = self.0.get()?.clone();
         let tls = tls.map(|[ca, certificate, key]| Tls { ca, certificate, key });
-        let opening = worker.runtime.spawn(async move {
+        let opening = worker.runtime()?.spawn(async move {
             let channel = scree_api::connect_with_window(&address, tls.as_ref(), WINDOW_BYTES).await;
             channel.map(|channel| _ = slot.set(channel))
         });

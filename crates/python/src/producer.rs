@@ -43,6 +43,7 @@ impl Producer {
         unsaved_bytes_max: usize,
     ) -> PyResult<Producer> {
         let (worker, channel) = connection.parts()?;
+        let runtime = worker.runtime()?;
         let options = Options {
             after: Bookmark::decode(after.unwrap_or_default()).map_err(malformed)?,
             must_be_new: after.is_none(),
@@ -52,12 +53,12 @@ impl Producer {
             unsaved_bytes_max,
         };
         let producer = {
-            let _context = worker.runtime.enter();
+            let _context = runtime.enter();
             scree_api::Producer::with_options(channel, name, options)
         };
         // A producer that is forgotten rather than closed goes on until all is saved.
         let (mut progress, kept) = (producer.progress(), worker.clone());
-        worker.runtime.spawn(async move {
+        runtime.spawn(async move {
             while progress.changed().await.is_ok() {}
             drop(kept);
         });

@@ -22,6 +22,12 @@ pub struct Reader(Local<Running>);
 struct Running {
     worker: Arc<Worker>,
     inbox: watch::Sender<Inbox>,
+    /// They refer to the runtime's tasks, and so keep its file descriptors open. A close drops them.
+    links: std::sync::Mutex<Option<Links>>,
+}
+
+#[derive(Clone)]
+struct Links {
     /// It holds one command for each call that waits.
     commands: mpsc::UnboundedSender<Command>,
     pulse: Option<Arc<Mutex<Pulse>>>,
@@ -32,14 +38,15 @@ impl Reader {
     #[new]
     fn new(connection: &Connection, request: &[u8], wants_heartbeats: bool) -> PyResult<Reader> {
         let (worker, channel) = connection.parts()?;
+        let runtime = worker.runtime()?;
         let reader = scree_api::Reader::new(channel, ReadRequest::decode(request).map_err(malformed)?);
         let pulse = wants_heartbeats.then(|| {
-            let _context = worker.runtime.enter();
+            let _context = runtime.enter();
             Arc::new(Mutex::new(reader.pulse()))
         });
         let (inbox, (commands, received)) = (watch::Sender::new(Inbox::default()), mpsc::unbounded_channel());
-        worker.runtime.spawn(serve(reader, inbox.clone(), received));
-        Ok(Reader(Local::new(Running { worker, inbox, commands, pulse })))
+        runtime.spawn(serve(reader, inbox.clone(), received));
+        Ok(Reader(Local::new(Running { worker, inbox, links: Some(Links { commands, pulse }).into() })))
     }
 
     /// A `ReadResponse` with the messages that are due next, if any have come. Each stays until it is deleted.
@@ -67,11 +74,14 @@ impl Reader {
     fn ask(&self) -> PyResult<Pending> {
         let running = self.0.get()?;
         let (mut changes, condition) = (running.inbox.subscribe(), running.worker.condition.clone());
+        let links = running.links().ok();
         running.edit(|inbox| {
             if inbox.due().is_some() || inbox.end.is_some() {
                 changes.mark_changed();
-            } else if !std::mem::replace(&mut inbox.is_asked, true) {
-                running.commands.send(Command::Read).ok();
+            } else if !std::mem::replace(&mut inbox.is_asked, true)
+                && let Some(links) = links
+            {
+                links.commands.send(Command::Read).ok();
             }
         });
         Ok(Pending::unguarded(&running.worker.condition, async move {
@@ -90,10 +100,9 @@ impl Reader {
     }
 
     fn confirm(&self, name: String, position: u64) -> PyResult<Pending> {
-        let Running { worker, commands, .. } = self.0.get()?;
-        worker.condition.check()?;
+        let running @ Running { worker, .. } = self.0.get()?;
         let (outcome, answer) = oneshot::channel();
-        commands.send(Command::Confirm { name, position, outcome }).ok();
+        running.links()?.commands.send(Command::Confirm { name, position, outcome }).ok();
         Ok(Pending::new(&worker.condition, async {
             // Without an answer, the worker has stopped, and that tells why.
             let Ok(confirmed) = answer.await else { return std::future::pending().await };
@@ -103,9 +112,8 @@ impl Reader {
 
     /// Its age is as of the poll that gives it.
     fn heartbeat(&self) -> PyResult<Pending> {
-        let Running { worker, pulse, .. } = self.0.get()?;
-        worker.condition.check()?;
-        let pulse = pulse.clone().ok_or_else(|| Error::new_err("no heartbeats were asked for"))?;
+        let running @ Running { worker, .. } = self.0.get()?;
+        let pulse = running.links()?.pulse.ok_or_else(|| Error::new_err("no heartbeats were asked for"))?;
         Ok(Pending::new(&worker.condition, async move {
             pulse.lock().await.next().await.map(|heartbeat| heartbeat.encode_to_vec()).map_err(of_status)
         }))
@@ -114,6 +122,7 @@ impl Reader {
     fn close(&self) {
         if let Ok(running) = self.0.get() {
             running.worker.condition.close("the reader is closed");
+            running.links.lock().unwrap().take();
         }
     }
 
@@ -137,6 +146,12 @@ impl Reader {
 }
 
 impl Running {
+    /// Fails once the worker has stopped.
+    fn links(&self) -> PyResult<Links> {
+        let links = self.links.lock().unwrap().clone();
+        self.worker.condition.check().map(|()| links.expect("a close stops the worker first"))
+    }
+
     /// It wakes nobody.
     fn edit<T>(&self, change: impl FnOnce(&mut Inbox) -> T) -> T {
         let mut outcome = None;

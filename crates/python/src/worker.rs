@@ -1,6 +1,7 @@
 //! The thread and runtime of one client. Clients share nothing, so a forked child can make its own.
 
 use std::cell::OnceCell;
+use std::sync::{Arc, Weak};
 use std::{fmt, io, panic, thread};
 
 use pyo3::{PyErr, PyResult};
@@ -19,7 +20,8 @@ thread_local! {
 
 /// The thread ends when this is dropped.
 pub struct Worker {
-    pub runtime: Handle,
+    /// A handle keeps two file descriptors open, so only the thread owns one.
+    runtime: Weak<Handle>,
     pub condition: Condition,
 }
 
@@ -42,15 +44,22 @@ enum Stop {
 impl Worker {
     pub fn start() -> io::Result<Worker> {
         let runtime = Builder::new_current_thread().enable_io().enable_time().build()?;
-        let worker = Worker { runtime: runtime.handle().clone(), condition: Condition::default() };
+        let handle = Arc::new(runtime.handle().clone());
+        let worker = Worker { runtime: Arc::downgrade(&handle), condition: Condition::default() };
         let condition = worker.condition.clone();
         thread::Builder::new().name("scree".into()).spawn(move || {
             OWN.with(|own| own.set(condition.clone())).ok();
             runtime.block_on(condition.await_stop());
             // A name may still be being looked up.
             runtime.shutdown_background();
+            drop(handle);
         })?;
         Ok(worker)
+    }
+
+    pub fn runtime(&self) -> PyResult<Arc<Handle>> {
+        self.condition.check()?;
+        self.runtime.upgrade().ok_or_else(|| Error::new_err("the client is closed"))
     }
 }
 

@@ -13,7 +13,7 @@ use scree_net::Identity;
 use scree_node::expiry::Expiry;
 use scree_node::membership::topology_file::TopologyFile;
 use scree_node::membership::{serials, strength};
-use scree_node::{Config, EndpointConfig, config, issue_notes, labels, process};
+use scree_node::{Config, EndpointConfig, config, input, issue_notes, labels, process};
 
 use super::port_holder;
 use super::reinstate::become_owner_of;
@@ -46,6 +46,7 @@ impl Check {
 fn check_node(path: &Path) -> Result<()> {
     process::log_to_stderr();
     let config = Config::load(path)?;
+    input::refuse_pipes();
     let (identity, expiries) = check_files(&config)?;
     let charter = &identity.charter;
     check_as_owner(path, &config.key)?;

@@ -38,6 +38,9 @@ pub struct Salvage {
     /// Submit only this producer's. It may be given several times
     #[arg(long, value_name = "NAME", requires = "submit")]
     only: Vec<String>,
+    /// The stream that files are of whose folder does not show it, as the status of their machine named it
+    #[arg(long, value_name = "ID")]
+    stream_id: Option<String>,
     /// List each message, as one JSON object a line
     #[arg(long)]
     json: bool,
@@ -59,7 +62,17 @@ impl Salvage {
         let mut leftovers = Leftovers::default();
         let set_aside = self.config.as_deref().map(|config| SetAside::read(config, &mut leftovers)).transpose()?;
         for path in &self.paths {
+            let streams_before = leftovers.streams.len();
             add_path(path, &mut leftovers).with_context(|| format!("cannot read {}", path.display()))?;
+            if leftovers.streams.len() == streams_before && self.stream_id.is_none() {
+                let doubt = format!("nothing shows which stream {} is of", path.display());
+                ensure!(
+                    !self.submit,
+                    "{doubt}, and another stream's commands must not get in. Leave the files in their folder, or give \
+                     --stream-id the `stream` from the status of the machine that wrote them"
+                );
+                say(&format!("warning: {doubt}"));
+            }
         }
         for (name, lacked) in &leftovers.damage {
             say(&format!("warning: {name} is damaged at positions {}", lacked.iter().join(", ")));
@@ -132,7 +145,8 @@ impl Salvage {
             bail!("{leader} leads; give --at the admin addresses of all members");
         }
         let own = answer.status.stream.context("the sender has yet to learn which stream it has")?;
-        if let Some(other) = streams.iter().find(|it| it.to_string() != own) {
+        if let Some(other) = streams.iter().map(StreamId::to_string).chain(self.stream_id.clone()).find(|it| *it != own)
+        {
             bail!("these files are of the stream {other}, and the sender has {}", printable(&own));
         }
         Ok(answer.admin)

@@ -164,6 +164,29 @@ fn a_reload_cuts_off_a_revoked_client_and_no_other() {
 }
 
 #[test]
+fn a_named_pipe_in_place_of_a_file_holds_up_no_revocation_and_no_check() {
+    let mut mesh = guarded_mesh();
+    mesh.start_all();
+    mesh.succeed(&format!("send {}", client(&mesh, "plant", "--submit *")), "open\n");
+    let charter = mesh.config("receiver").charter;
+    for (name, path) in [("one", mesh.path("pki/receiver.crt")), ("two", charter)] {
+        let serial = mesh.succeed(&format!("access issue {name} --dir pki --read"), "");
+        let read = format!("read --ca pki/ca.crt --cert pki/{name}.crt --key pki/{name}.key");
+        assert_eq!(mesh.succeed(&read, ""), "open\n");
+        fs::rename(&path, mesh.path("good")).unwrap();
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+        mesh.configure("receiver", |config| {
+            let tls = config.endpoint.as_mut().unwrap().tls.as_mut().unwrap();
+            tls.revoked.push(serial["serial ".len()..].trim().to_owned());
+        });
+        mesh.hang_up("receiver", "it is not a regular file");
+        mesh.fail(&read, "", "");
+        mesh.fail("check --config receiver/config.toml", "", "it is not a regular file");
+        fs::rename(mesh.path("good"), &path).unwrap();
+    }
+}
+
+#[test]
 fn a_refused_reader_cannot_hide_behind_a_star() {
     let mut mesh = guarded_mesh();
     mesh.start_all();

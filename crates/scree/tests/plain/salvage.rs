@@ -1,7 +1,12 @@
 //! `scree salvage`
 
+use std::convert::Infallible;
 use std::fs;
+use std::sync::Arc;
 
+use scree_log::Overlay;
+use scree_stream::Leftovers;
+use scree_stream::salvage::{Fate, Reply, Salvage};
 use serde_json::Value;
 
 use crate::access::{client, guarded_mesh};
@@ -155,4 +160,56 @@ fn the_status_names_the_command_for_what_an_excused_member_has_kept_and_is_good_
     [SENDERS, RECEIVERS].iter().for_each(|end| drop(mesh.await_ok(end)));
     assert_eq!(mesh.succeed(&format!("{salvage} --submit"), ""), "");
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\nopen 1\nopen 2\n");
+}
+
+#[test]
+fn nothing_is_submitted_past_a_chosen_message_whose_fate_is_unknown() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    FIRST_RELAYS.into_iter().for_each(|relay| mesh.kill(relay));
+    for (position, name) in (2..).zip(["warner", "opener", "closer"]) {
+        accept_unsaved(&mesh, "sender", (&format!("--resume {name}"), "go\n"), position);
+    }
+    mesh.kill("sender");
+    let (folder, mut leftovers) = (mesh.path("sender/data"), Leftovers::default());
+    leftovers.add_folder(Arc::new(Overlay::new(&folder, scree_node::folder::list(&folder).unwrap()))).unwrap();
+    let mut salvage = Salvage::of(&mut leftovers);
+    salvage.strands.retain(|it| it.messages().all(|it| it.position > 1));
+    (salvage.strands[0].fate, salvage.strands[2].fate) = (Fate::LackedFrom(1), Fate::LackedFrom(1));
+
+    for (is_chosen, due) in [(true, &["warner"][..]), (false, &["warner", "closer"])] {
+        salvage.strands[1].is_chosen = is_chosen;
+        let mut offered = Vec::new();
+        let Ok(()) = salvage.submit(|offers| {
+            offered.extend(offers.iter().map(|it| it.producer.clone()));
+            Ok::<_, Infallible>(vec![Reply::Taken; offers.len()])
+        });
+        assert_eq!(offered, due);
+    }
+}
+
+#[test]
+fn a_file_outside_its_folder_gets_in_only_if_the_operator_names_its_stream() {
+    let (mut mesh, other) = (Mesh::running(), Mesh::running());
+    [&mesh, &other].into_iter().for_each(|it| drop(it.succeed("send", "first\n")));
+    let stream = mesh.status("sender")["stream"].as_str().unwrap().to_owned();
+    FIRST_RELAYS.into_iter().for_each(|relay| mesh.kill(relay));
+    accept_unsaved(&mesh, "sender", ("", "open 1\n"), 2);
+    replace_sender(&mut mesh);
+    mesh.succeed("send", "second\n");
+    let names = scree_node::folder::list(&mesh.path("old/data")).unwrap();
+    let has_it = |name: &str| fs::read(mesh.path("old/data").join(name)).unwrap().windows(6).any(|it| it == b"open 1");
+    let name = names.iter().find(|name| name.ends_with(".open") && has_it(name)).unwrap();
+    fs::create_dir(mesh.path("moved")).unwrap();
+    fs::rename(mesh.path("old/data").join(name), mesh.path("moved").join(name)).unwrap();
+
+    let (at_own, at_other) = (mesh.at(&["sender"]), other.at(&["sender"]));
+    for path in [&format!("moved/{name}"), "moved"] {
+        mesh.fail(&format!("salvage {path} --submit {at_other}"), "", "nothing shows which stream");
+        mesh.fail(&format!("salvage {path} --submit --stream-id {stream} {at_other}"), "", "are of the stream");
+        assert!(mesh.succeed(&format!("salvage {path} {at_own}"), "").contains("the stream lacks 1 to 1"));
+    }
+    assert_eq!(other.succeed("read", ""), "first\n");
+    mesh.succeed(&format!("salvage moved --submit --stream-id {stream} {at_own}"), "");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\nopen 1\n");
 }

@@ -76,10 +76,15 @@ impl Salvage {
     }
 
     /// Offers what the stream was last found to lack of the chosen strands, in the order in which it was accepted.
+    ///
+    /// It stops at a chosen strand whose fate is unknown, since that may be lacked too, and must not be overtaken.
     pub fn submit<E>(&mut self, exchange: impl FnMut(&[Offer]) -> Result<Vec<Reply>, E>) -> Result<(), E> {
         let chosen = self.strands.iter().enumerate().filter(|(_, strand)| strand.is_chosen);
+        let unknown = chosen.clone().filter(|(_, strand)| matches!(strand.fate, Fate::Unknown(_)));
+        let bound = unknown.map(|(_, strand)| strand.requests[0].position()).min().unwrap_or(u64::MAX);
         let mut lacked = Vec::from_iter(chosen.flat_map(|(index, strand)| strand.lacked().map(move |it| (index, it))));
-        lacked.sort_by_key(|(_, request)| request.messages[0].position);
+        lacked.retain(|(_, request)| request.position() < bound);
+        lacked.sort_by_key(|(_, request)| request.position());
         let offers = lacked.into_iter().map(|(index, request)| (index, request.offer())).collect();
         self.exchange(offers, exchange)
     }
@@ -172,6 +177,10 @@ impl Strand {
 }
 
 impl Request {
+    fn position(&self) -> u64 {
+        self.messages[0].position
+    }
+
     fn offer(&self) -> Offer {
         self.offer_of(&self.messages)
     }

@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use scree_api::v1::{Heartbeat, Message};
-use scree_api::{Event, Reader};
+use scree_api::{Event, Reader, generation_of};
 use tokio::task::coop::unconstrained;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -52,6 +52,8 @@ pub struct Delivery<'a> {
     end: Option<Result<()>>,
     /// The position of the last message that the program has got.
     last: Option<u64>,
+    /// The program owes marks for lines that may have been fenced, and that do not come again.
+    is_in_doubt: bool,
     is_withdrawal_checked: bool,
     stay: Option<Stay>,
     /// When the program first emptied the pipe while more lines were waiting, if some have waited ever since.
@@ -106,6 +108,7 @@ impl<'a> Delivery<'a> {
             is_sender_alive: true,
             end: None,
             last: None,
+            is_in_doubt: false,
             is_withdrawal_checked: false,
             stay: None,
             held_back_since: None,
@@ -143,7 +146,7 @@ impl<'a> Delivery<'a> {
     }
 
     fn batch(&self) -> usize {
-        self.options.batch.map_or(1, usize::from)
+        self.options.batch.filter(|_| !self.is_in_doubt).map_or(1, usize::from)
     }
 
     fn note_taken(&mut self) -> Result<()> {
@@ -169,6 +172,7 @@ impl<'a> Delivery<'a> {
 
     /// Takes back what no longer holds.
     fn review(&mut self) -> Result<()> {
+        self.is_in_doubt = self.is_in_doubt && self.answers.as_ref().is_some_and(|answers| answers.owed() > 0);
         if let Some(heartbeat) = self.reader.take_heartbeat().map_err(refused)? {
             self.note_heartbeat(heartbeat)?;
         }
@@ -391,11 +395,28 @@ impl<'a> Delivery<'a> {
                     return self.hand_back();
                 }
                 self.waiting.clear();
+                self.note_doubt(from_position);
                 say(&format!("this is the active reader, from position {from_position}"));
             }
             end => self.end = Some(end.map(drop).map_err(refused)),
         }
         Ok(())
+    }
+
+    /// A restored receiver may have forgotten a successor, for whose sake the plant has refused the lines in hand. A
+    /// repeat would double them after a plain restart, and a later line's mark would pass them for done. So both wait.
+    fn note_doubt(&mut self, from_position: u64) {
+        let generation = self.reader.fencing_token().and_then(generation_of);
+        let first = self.answers.as_ref().and_then(Answers::first_owed);
+        let first = first.filter(|it| it.position < from_position);
+        let first = first.filter(|it| it.token.as_deref().and_then(generation_of) != generation);
+        self.is_in_doubt = first.is_some();
+        if let Some(place) = first {
+            say(&format!(
+                "the receiver has restarted, so further lines wait for the mark of position {}",
+                place.position
+            ));
+        }
     }
 
     fn note_heartbeat(&mut self, heartbeat: Heartbeat) -> Result<()> {

@@ -136,6 +136,10 @@ impl Answers {
         self.0.borrow().marks.len()
     }
 
+    pub fn first_owed(&self) -> Option<Place> {
+        self.0.borrow().marks.front()?.parse().ok()
+    }
+
     /// Whether the program is to get no more lines.
     pub fn is_over(&self) -> bool {
         self.0.borrow().is_over
