@@ -37,3 +37,19 @@ A settled relay no longer looks for its stored log every 10 s.
 **The cost.** A start calls up to 64 neighbours and not 8, and one that has never answered is called every 8 s. A relay that loses its log without a restart cannot keep the promise. So it
 greets again when the clock is set, as after a resume from a snapshot. If the clock is not set, or an answer was forged on the line, it waits for up to 31 rounds and not one.
 The watch on the clock was not tried with a real step.
+
+## Holding the call instead
+
+That cost was a hole: a withdrawn key could count for 31 rounds, where 0.5.0 took one. The rests and the watch on the clock are gone.
+
+| Option | Outcome |
+|---|---|
+| Call as 0.5.0 did | Sound, at 3.4% of a core for 200 relays. |
+| Rest only while idle, and only after a signed answer (by reading) | A thief still has a round at any time within the 31. And an idle, resumed relay can be the only way by which a withdrawal reaches a busy one. |
+| **Keep the call open after a signed answer, with TCP keepalives** | Chosen. The bound is one round again, and no process wakes. |
+
+A snapshot from before the signature lacks the held call, so the next probe ends it. The signature is needed beside the connection, since somebody on the line
+could alter one answer of a true connection and then leave. A callee hangs up on held calls when it has news, so both sides look again, as in 0.5.0.
+Behind a TCP proxy, which answers probes itself, the resumed relay's own probes find the calls that it had closed since.
+
+It costs a relay two sockets for each neighbour, once the log has an entry. A resume was tested in the model of the calls, and not with a real snapshot.

@@ -30,7 +30,6 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | **none** that fails | [a bound in time](../asking-at-each-start.md), and the answers are not signed |
 | security | [a named pipe in place of a TLS file blocks all later revocations](../attacking-the-senders-fixes.md#lesser-finds-not-mended) | **none** | not tried |
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade, and can pass by hand](fork-without-digests-revives-a-key.md) | **none** | other forks are refused |
-| security | [a resumed or misled relay keeps a withdrawn key for 31 rounds](../resting-and-proving.md); **new with the resting calls** | **none** | mend or revert the rests; the watch for a step of the clock is untested too |
 | security | [`checksums` confirms guesses at pruned messages](../comparing-repeats.md); **new with a fix** | **none** | not tried |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |

@@ -12,8 +12,9 @@ use std::time::Duration;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
+use rustix::net::sockopt;
 use scree_base::{Instant, NodeId};
-use scree_mesh::fleet::tuning::CALLERS_MAX;
+use scree_mesh::fleet::tuning::{CALLERS_MAX, PROBE_GAP, PROBES};
 use scree_mesh::fleet::{Action, Call, Gossip, MAGIC, Message};
 use scree_net::{BlackHoles, Tcp, TransportKind, Udp, own_address, progress};
 
@@ -27,6 +28,8 @@ const EVENTS_PER_WAIT_MAX: usize = 64;
 const READ_BYTES: usize = 8 << 10;
 /// Nearly any path carries so much. These calls are too rare to find out soon about one that silently drops more.
 const SEGMENT_BYTES: u32 = 536;
+/// A firewall may forget a connection that is silent for minutes.
+const SILENCE_MAX: Duration = Duration::from_secs(60);
 
 /// The way to the neighbours. A test rig puts its faults here.
 pub trait Route: Send + 'static {
@@ -192,6 +195,10 @@ impl Courier {
                     let flushed = socket.flush();
                     self.check(now, gossip, call, flushed);
                 }
+                Action::Hold(call, silence) => {
+                    let held = self.sockets.get(&call).map_or(Ok(()), |socket| socket.probe_after(silence));
+                    self.check(now, gossip, call, held);
+                }
                 Action::Close(call) => self.close(call),
             }
         }
@@ -254,7 +261,7 @@ impl Courier {
         self.calls.remove(&socket.token);
         if let Call::Dialled(peer) = call {
             self.black_holes.handle_end(peer, progress(&socket.stream));
-            rustix::net::sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
+            sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
         }
     }
 }
@@ -266,6 +273,13 @@ impl Socket {
             Ok(0) => Err(ErrorKind::UnexpectedEof.into()),
             outcome => unless_blocked(outcome),
         }
+    }
+
+    fn probe_after(&self, silence: Duration) -> io::Result<()> {
+        sockopt::set_tcp_keepidle(&self.stream, silence.min(SILENCE_MAX))?;
+        sockopt::set_tcp_keepintvl(&self.stream, PROBE_GAP)?;
+        sockopt::set_tcp_keepcnt(&self.stream, PROBES)?;
+        Ok(sockopt::set_socket_keepalive(&self.stream, true)?)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -7,7 +7,6 @@ mod call_limit;
 pub mod catch_up;
 pub mod census;
 pub mod charter_file;
-mod clock_steps;
 pub mod config;
 pub mod courier;
 mod disk_shelf;

@@ -15,7 +15,6 @@ use scree_base::{Instant, NodeId, SecretKey};
 use scree_mesh::fleet::Gossip;
 use scree_net::{Clock, Identity};
 
-use crate::clock_steps::ClockSteps;
 use crate::courier::Courier;
 use crate::expiry::{DAY_S, Expiry};
 use crate::{Config, Standing, charter_file, issue_notes, key_file, key_notes, next_key, process, published};
@@ -49,8 +48,6 @@ pub fn start(
     let (standing, (calls, called)) = (config.standing()?, mpsc::channel());
     let gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
     process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
-    let steps = ClockSteps::watch()?;
-    courier.wake_on(&steps.timer)?;
     let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default(), reach: Arc::default() };
     let mut reloader = Reloader {
         is_stored: false,
@@ -70,7 +67,7 @@ pub fn start(
         reach: handle.reach.clone(),
     };
     reloader.settle();
-    thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called, steps))?;
+    thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called))?;
     Ok(handle)
 }
 
@@ -156,7 +153,7 @@ pub(crate) struct Reloader {
 }
 
 impl Reloader {
-    fn run(mut self, mut courier: Courier, called: mpsc::Receiver<Request>, steps: ClockSteps) {
+    fn run(mut self, mut courier: Courier, called: mpsc::Receiver<Request>) {
         let (clock, mut warn_at, mut retry_at) = (Clock::start(), Instant::START, Instant::START);
         loop {
             let now = clock.now();
@@ -168,9 +165,6 @@ impl Reloader {
             self.reach.is_unreachable.store(self.gossip.is_unreachable(), Relaxed);
             self.reach.is_unanswered.store(self.gossip.is_unanswered(), Relaxed);
             self.follow_log();
-            if steps.take() {
-                self.gossip.greet();
-            }
             self.gossip.handle_timeout(now);
             called.try_iter().for_each(|call| call(&mut self));
             self.tell_if_informed();

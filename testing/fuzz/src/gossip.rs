@@ -109,9 +109,9 @@ enum Step<'a> {
         report: &'a [u8],
     },
     /// As a caller or as a callee, whichever fits the call.
-    Greet {
+    Hold {
         call: u8,
-        asks_at_start: bool,
+        nonce: u8,
     },
 }
 
@@ -119,6 +119,7 @@ struct Bench {
     now: Instant,
     gossip: Gossip,
     open: BTreeSet<Call>,
+    held: BTreeSet<Call>,
     dials: u32,
     position: Position,
 }
@@ -127,8 +128,14 @@ struct Bench {
 /// caller brings the relay up to date.
 pub fn calls(input: &[u8]) {
     let gossip = Gossip::new(Instant::START, &STOCK.charter, vec![key(RELAY)], ChangeLog::default());
-    let mut bench =
-        Bench { now: Instant::START, gossip, open: BTreeSet::new(), dials: 0, position: Position::default() };
+    let mut bench = Bench {
+        now: Instant::START,
+        gossip,
+        open: BTreeSet::new(),
+        held: BTreeSet::new(),
+        dials: 0,
+        position: Position::default(),
+    };
     bench.bring(input);
     for step in steps(input) {
         bench.take(step);
@@ -140,14 +147,14 @@ pub fn calls(input: &[u8]) {
     assert_eq!(bench.gossip.log(), newest);
     bench.now += PATIENCE;
     bench.settle();
-    assert!(bench.open.iter().all(|call| matches!(call, Call::Dialled(_))));
+    assert!(bench.open.difference(&bench.held).all(|call| matches!(call, Call::Dialled(_))));
 }
 
 pub fn call_seeds() -> Vec<Vec<u8>> {
     let has = Summary { log: STOCK.logs[1].position(), replies: vec![1], ..Summary::default() };
     let talk = [Message::Ask { caller: NodeId::SENDER, has: has.clone() }, Message::Has { has, hears_more: true }];
-    let hello = [Message::Hello, Message::Ask { caller: NodeId::SENDER, has: Summary::default() }];
-    Vec::from([talk, hello].map(|talk| STOCK.messages[..3].iter().chain(&talk).flat_map(Message::encode).collect()))
+    let hold = [Message::Hold(0), Message::Ask { caller: NodeId::SENDER, has: Summary::default() }];
+    Vec::from([talk, hold].map(|talk| STOCK.messages[..3].iter().chain(&talk).flat_map(Message::encode).collect()))
 }
 
 impl Bench {
@@ -186,10 +193,10 @@ impl Bench {
                 let reply = Message::Reply(id, Reply { index: 0, report: report.into(), signature });
                 gossip.handle_bytes(*now, pick(call)?, &reply.encode());
             }
-            Step::Greet { call, asks_at_start } => {
+            Step::Hold { call, nonce } => {
                 let message = match pick(call)? {
-                    Call::Dialled(_) => Message::Welcome { asks_at_start },
-                    Call::Accepted(_) => Message::Hello,
+                    Call::Dialled(_) => Message::Holding([nonce; 64]),
+                    Call::Accepted(_) => Message::Hold(nonce.into()),
                 };
                 gossip.handle_bytes(*now, pick(call)?, &message.encode());
             }
@@ -227,6 +234,7 @@ impl Bench {
             match action {
                 Action::Dial(peer) => assert!(NEIGHBOURS.contains(&peer) && self.open.insert(Call::Dialled(peer))),
                 Action::Send(call, _) => assert!(self.open.contains(&call)),
+                Action::Hold(call, _) => assert!(self.open.contains(&call) && self.held.insert(call)),
                 Action::Close(call) => assert!(self.open.remove(&call)),
             }
         }

@@ -20,12 +20,13 @@ pub(super) struct Callers {
 #[derive(Debug)]
 pub(super) struct Caller {
     pub reader: Reader,
-    pub deadline: Instant,
+    /// `None` while the call is [held](super::hold).
+    pub deadline: Option<Instant>,
     pub needs_udp: bool,
-    /// From its `Hello` until that is answered.
-    pub awaits_welcome: bool,
+    /// From its `Hold` until that is answered.
+    pub nonce: Option<u64>,
     source: IpAddr,
-    has_greeted: bool,
+    has_asked_to_hold: bool,
     has_brought_news: bool,
     has_promise: bool,
     /// These two are since its last news.
@@ -37,14 +38,14 @@ impl Callers {
     /// Returns the call's number, and that of the call which has to make way.
     pub fn admit(&mut self, now: Instant, source: IpAddr) -> (u64, Option<u64>) {
         let displaced = (self.open.len() >= CALLERS_MAX).then(|| self.weakest()).flatten();
-        let (reader, deadline) = (Reader::default(), now + PATIENCE);
+        let (reader, deadline) = (Reader::default(), Some(now + PATIENCE));
         let caller = Caller {
             reader,
             deadline,
             needs_udp: false,
-            awaits_welcome: false,
+            nonce: None,
             source,
-            has_greeted: false,
+            has_asked_to_hold: false,
             has_brought_news: false,
             has_promise: false,
             has_asked: false,
@@ -66,7 +67,8 @@ impl Callers {
 
 impl Caller {
     pub fn note_news(&mut self, now: Instant) {
-        (self.has_brought_news, self.has_asked, self.wasted_bytes, self.deadline) = (true, false, 0, now + PATIENCE);
+        (self.has_brought_news, self.has_asked, self.wasted_bytes, self.deadline) =
+            (true, false, 0, Some(now + PATIENCE));
     }
 
     /// Returns whether it may go on. A whole batch can be in vain, if another neighbour was quicker.
@@ -81,9 +83,9 @@ impl Caller {
     }
 
     /// Returns whether it is the first.
-    pub fn note_hello(&mut self) -> bool {
-        self.awaits_welcome = !std::mem::replace(&mut self.has_greeted, true);
-        self.awaits_welcome
+    pub fn note_hold(&mut self, nonce: u64) -> bool {
+        self.nonce = Some(nonce);
+        !std::mem::replace(&mut self.has_asked_to_hold, true)
     }
 
     /// Returns whether that is news.

@@ -2,18 +2,20 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
+use std::time::Duration;
 
-use scree_base::{BadSignature, ChangeLog, Charter, Instant, NodeId, Position, PublicKey, SecretKey, Verified};
+use scree_base::{BadSignature, ChangeLog, Charter, Instant, NodeId, Position, PublicKey, SecretKey, Signed, Verified};
 
 use super::call_back::CallBack;
 use super::callers::Callers;
+use super::hold::{Held, Holding};
 use super::inquiry::{Awaited, Inquiry};
 use super::message::Reader;
 use super::neighbour::{Debt, Neighbour};
 use super::rota::Rota;
 use super::tuning::{
     ALL_REPEAT_BYTES_PER_S, ANSWER_TIME, BATCH_BYTES, CALL_GAP, CALL_TIME_MAX, DIAL_BURST, DIAL_GAP, DIALS_MAX,
-    GREETINGS, LINK_TEST_TIME_MAX, PATIENCE, REPEAT_BYTES_PER_S, RESTS, ROLL_NAMES_MAX, ROTA_GAP, TRIES,
+    GREETINGS, HELD_MAX, LINK_TEST_TIME_MAX, PATIENCE, REPEAT_BYTES_PER_S, ROLL_NAMES_MAX, ROTA_GAP, TRIES,
     UNANSWERED_TIME_MAX,
 };
 use super::{Message, Report, Roll, RollCall, Summary};
@@ -61,6 +63,8 @@ pub enum Action {
     /// Begins with [`MAGIC`](super::MAGIC). What is sent meanwhile waits until it has got through.
     Dial(NodeId),
     Send(Call, Vec<u8>),
+    /// The call stays open and silent. It is to be probed after each such time, and ends if the other side has lost it.
+    Hold(Call, Duration),
     Close(Call),
 }
 
@@ -70,8 +74,8 @@ struct Dial {
     deadline: Instant,
     answer: Option<Summary>,
     awaits_promise: bool,
-    /// What the callee's `Welcome` has said, if it has come.
-    asks_at_start: Option<bool>,
+    /// What has come in a `Holding`.
+    signature: Option<[u8; 64]>,
 }
 
 impl Gossip {
@@ -99,20 +103,12 @@ impl Gossip {
             actions: VecDeque::new(),
         };
         gossip.adopt(charter, keys);
-        gossip.greet();
-        gossip
-    }
-
-    /// For a node that may be behind without its neighbours' knowing: at a start, and when its machine may have been
-    /// resumed from a snapshot.
-    pub fn greet(&mut self) {
-        let count = self.neighbours.len();
-        for (place, neighbour) in self.neighbours.values_mut().enumerate() {
-            (neighbour.rests, neighbour.has_answered) = (0, false);
-            if (place + self.node.index()) % count < GREETINGS {
-                neighbour.call();
-            }
+        // A node that has just started may be behind.
+        let count = gossip.neighbours.len();
+        for (place, neighbour) in gossip.neighbours.values_mut().enumerate() {
+            ((place + charter.node.index()) % count < GREETINGS).then(|| neighbour.call());
         }
+        gossip
     }
 
     /// With the keys that the node holds, or none if it does not run under this charter.
@@ -197,6 +193,11 @@ impl Gossip {
 
     pub fn handle_bytes(&mut self, now: Instant, call: Call, bytes: &[u8]) {
         self.now = now;
+        if let Call::Dialled(peer) = call
+            && self.neighbours.get(&peer).is_some_and(|neighbour| neighbour.held.is_some())
+        {
+            return self.close(now, call);
+        }
         let reader = match call {
             Call::Dialled(peer) => self.dials.get_mut(&peer).map(|dial| &mut dial.reader),
             Call::Accepted(number) => self.callers.open.get_mut(&number).map(|caller| &mut caller.reader),
@@ -206,8 +207,8 @@ impl Gossip {
             (Call::Accepted(number), message) => self.hear_caller(now, number, message, bytes),
             (Call::Dialled(peer), Some(Message::Has { has, hears_more })) => self.give(now, peer, has, hears_more),
             (Call::Dialled(peer), Some(Message::WillCall)) => self.take_promise(now, peer),
-            (Call::Dialled(peer), Some(Message::Welcome { asks_at_start })) => {
-                self.dials.get_mut(&peer).is_some_and(|dial| dial.asks_at_start.replace(asks_at_start).is_none())
+            (Call::Dialled(peer), Some(Message::Holding(signature))) => {
+                self.dials.get_mut(&peer).is_some_and(|dial| dial.signature.replace(signature).is_none())
             }
             (Call::Dialled(_), _) => false,
         };
@@ -221,13 +222,15 @@ impl Gossip {
         match call {
             Call::Accepted(number) => drop(self.callers.open.remove(&number)),
             Call::Dialled(peer) => {
-                let insists = !self.node.is_relay() || self.asks_at_start();
-                if let Some((_, neighbour)) = self.dials.remove(&peer).zip(self.neighbours.get_mut(&peer)) {
+                let insists = !self.node.is_relay() || self.neighbours.len() <= GREETINGS;
+                let was_open = self.dials.remove(&peer).is_some();
+                let Some(neighbour) = self.neighbours.get_mut(&peer) else { return };
+                if was_open {
                     neighbour.called_at = Some(now);
-                    // It may be the only one that would tell of a withdrawal.
-                    if insists && !neighbour.has_answered {
-                        neighbour.call();
-                    }
+                }
+                // One that has never answered may be the only one that would tell of a withdrawal.
+                if neighbour.held.take() == Some(Held::PastTurn) || was_open && insists && neighbour.has.is_none() {
+                    neighbour.call();
                 }
             }
         }
@@ -241,7 +244,10 @@ impl Gossip {
         let overdue: Vec<_> = self.deadlines().filter(|&(at, _)| at <= now).collect();
         overdue.into_iter().for_each(|(_, call)| self.close(now, call));
         self.inquire(now);
-        if self.rota.advance(now, &mut self.neighbours) && (self.call_back.is_in_doubt() || self.is_unanswered()) {
+        let needs_turn = self.needs_turn();
+        if self.rota.advance(now, &mut self.neighbours, needs_turn)
+            && (self.call_back.is_in_doubt() || self.is_unanswered())
+        {
             self.neighbours.values_mut().for_each(Neighbour::call);
         }
         while let Some((_, peer)) = self.next_dial().filter(|&(at, _)| at <= now) {
@@ -255,7 +261,8 @@ impl Gossip {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let step_at = self.inquiry.as_ref().map(|inquiry| inquiry.step_at);
-        let timers = [self.reply_at, step_at, self.rota.due_at(&self.neighbours), self.next_dial().map(|(at, _)| at)];
+        let turn_at = self.rota.due_at(&self.neighbours, self.needs_turn());
+        let timers = [self.reply_at, step_at, turn_at, self.next_dial().map(|(at, _)| at)];
         self.deadlines().map(|(at, _)| at).chain(timers.into_iter().flatten()).min()
     }
 
@@ -263,7 +270,8 @@ impl Gossip {
         (self.serial, self.keys, self.confirmed_digest) = (charter.edition.serial, keys, self.log.digest());
         let ends = [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| charter.accepted_of_end(end));
         self.endpoint_keys = ends.map(|it| (it.unverified().node, it.unverified().keys.signing)).collect();
-        self.neighbours.retain(|&peer, _| charter.is_neighbour(peer));
+        let gone = self.neighbours.extract_if(.., |&peer, _| !charter.is_neighbour(peer));
+        self.actions.extend(gone.filter_map(|(peer, it)| it.held.map(|_| Action::Close(Call::Dialled(peer)))));
         for &peer in &charter.neighbours {
             let neighbour = self.neighbours.entry(peer).or_default();
             neighbour.set_keys(charter.keys(peer).copied());
@@ -276,8 +284,10 @@ impl Gossip {
         position.serial > self.serial && position.extends(self.log.position())
     }
 
-    fn asks_at_start(&self) -> bool {
-        self.node.is_relay() && self.neighbours.len() <= GREETINGS
+    /// A relay that has nothing to give goes round once, to let its neighbours know.
+    fn needs_turn(&self) -> impl Fn(&Neighbour) -> bool + use<> {
+        let goes_on = self.log.bytes() > 0 || !self.node.is_relay();
+        move |neighbour| neighbour.held != Some(Held::PastTurn) && (goes_on || !neighbour.was_called())
     }
 
     fn awaited(&self) -> Vec<(NodeId, Awaited)> {
@@ -313,7 +323,8 @@ impl Gossip {
     }
 
     fn deadlines(&self) -> impl Iterator<Item = (Instant, Call)> {
-        let accepted = self.callers.open.iter().map(|(&number, caller)| (caller.deadline, Call::Accepted(number)));
+        let accepted =
+            self.callers.open.iter().filter_map(|(&number, it)| Some((it.deadline?, Call::Accepted(number))));
         self.dials.iter().map(|(&peer, dial)| (dial.deadline, Call::Dialled(peer))).chain(accepted)
     }
 }
@@ -322,6 +333,8 @@ impl Gossip {
 impl Gossip {
     /// Returns whether the call goes on.
     fn hear_caller(&mut self, now: Instant, number: u64, message: Option<Message>, bytes: usize) -> bool {
+        // A caller that says more is not holding.
+        self.callers.open.entry(number).and_modify(|caller| _ = caller.deadline.get_or_insert(now + PATIENCE));
         if let Some(Message::CallBack(caller)) = &message
             && let Some(neighbour) = self.neighbours.get_mut(caller)
             && self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_promise())
@@ -335,8 +348,8 @@ impl Gossip {
         {
             return true;
         }
-        if message == Some(Message::Hello) {
-            return self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_hello());
+        if let Some(Message::Hold(nonce)) = message {
+            return self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_hold(nonce));
         }
         if let Some(Message::Ask { caller, has }) = &message {
             let needs_udp = self.callers.open.get(&number).is_some_and(|caller| caller.needs_udp);
@@ -348,10 +361,7 @@ impl Gossip {
                 neighbour.tries = news(&self.log, &self.roll, has).next().is_some().into();
             }
             let hears_more = self.callers.open.get_mut(&number).is_some_and(|caller| caller.note_question());
-            let mut answer = Vec::new();
-            if self.callers.open.get_mut(&number).is_some_and(|caller| std::mem::take(&mut caller.awaits_welcome)) {
-                answer = Message::Welcome { asks_at_start: self.asks_at_start() }.encode();
-            }
+            let mut answer = self.hold_for(number, *caller, has).map(|it| it.encode()).unwrap_or_default();
             answer.extend(Message::Has { has: self.summary(), hears_more }.encode());
             self.actions.push_back(Action::Send(Call::Accepted(number), answer));
             return hears_more;
@@ -428,7 +438,10 @@ impl Gossip {
 
 /// Giving.
 impl Gossip {
+    /// Those whose calls are held are hung up on, so that they look for themselves if no call gets to them.
     fn tell_all(&mut self) {
+        let held = self.callers.open.extract_if(.., |_, caller| caller.deadline.is_none());
+        self.actions.extend(held.map(|(number, _)| Action::Close(Call::Accepted(number))));
         self.neighbours.values_mut().for_each(|neighbour| neighbour.tries = TRIES);
     }
 
@@ -456,7 +469,7 @@ impl Gossip {
         let guess = neighbour.has.clone().filter(|has| neighbour.vain_calls > 0 && is_worth(has));
         (neighbour.tries, neighbour.vain_calls) = (neighbour.tries - 1, neighbour.vain_calls.saturating_add(1));
         neighbour.awaited_since.get_or_insert(now);
-        neighbour.rests = 0;
+        self.actions.extend(neighbour.held.take().map(|_| Action::Close(Call::Dialled(peer))));
         let awaits_promise = !self.node.is_relay() && self.call_back.is_wanted(now);
         let dial = Dial {
             reader: Reader::default(),
@@ -464,13 +477,13 @@ impl Gossip {
             deadline: now + PATIENCE,
             answer: None,
             awaits_promise,
-            asks_at_start: None,
+            signature: None,
         };
         self.dials.insert(peer, dial);
         self.actions.push_back(Action::Dial(peer));
         let mut opening = guess.map(|has| self.batch(now, peer, &has, 1)).unwrap_or_default();
         awaits_promise.then(|| opening.extend(Message::CallBack(self.node).encode()));
-        opening.extend(Message::Hello.encode());
+        self.may_hold(peer).then(|| opening.extend(Message::Hold(nonce(now)).encode()));
         self.ask(peer, opening);
     }
 
@@ -486,15 +499,9 @@ impl Gossip {
         }
         has.replies = has.replies.iter().copied().take(ROLL_NAMES_MAX / 8).collect();
         (neighbour.has, neighbour.awaited_since, dial.deadline) = (Some(has.clone()), None, now + PATIENCE);
-        neighbour.has_answered = true;
         if news(&self.log, &self.roll, &has).next().is_none() {
-            // Without a log, this node has nothing that the neighbour could lose.
-            let needs_no_call = dial.asks_at_start == Some(true) || self.log.bytes() == 0;
-            if self.node.is_relay() && has.log == self.log.position() && needs_no_call {
-                neighbour.rests = RESTS;
-            }
             (neighbour.tries, neighbour.vain_calls) = (0, 0);
-            return false;
+            return self.hold(now, peer);
         }
         match dial.answer.replace(has.clone()) {
             Some(earlier) if earlier == has => return false,
@@ -533,6 +540,50 @@ impl Gossip {
         batch.extend(Message::Ask { caller: self.node, has }.encode());
         self.actions.push_back(Action::Send(Call::Dialled(peer), batch));
     }
+}
+
+/// [Holding](super::hold).
+impl Gossip {
+    /// An endpoint's calls also test its address, and without a log there is nothing that a neighbour could lose.
+    fn may_hold(&self, peer: NodeId) -> bool {
+        self.node.is_relay() && peer.is_relay() && self.log.bytes() > 0 && self.neighbours.contains_key(&peer)
+    }
+
+    /// As the callee. Returns what is to lead the answer.
+    fn hold_for(&mut self, number: u64, caller: NodeId, has: &Summary) -> Option<Message> {
+        let (log_digest, agrees) = (self.log.digest(), self.may_hold(caller) && *has == self.summary());
+        let call = self.callers.open.get_mut(&number)?;
+        let (nonce, key) = call.nonce.take().zip(self.keys.first()).filter(|_| agrees)?;
+        let signature = *key.sign(Holding { caller, nonce, log_digest }).signature();
+        call.deadline = None;
+        self.actions.push_back(Action::Hold(Call::Accepted(number), self.silence()));
+        Some(Message::Holding(signature))
+    }
+
+    /// As the caller, for a neighbour that lacks nothing. Returns whether the call stays open.
+    fn hold(&mut self, now: Instant, peer: NodeId) -> bool {
+        let Dial { began_at, signature: Some(signature), .. } = self.dials[&peer] else { return false };
+        let holding = Holding { caller: self.node, nonce: nonce(began_at), log_digest: self.log.digest() };
+        let has_room = self.neighbours.values().filter(|it| it.held.is_some()).count() < HELD_MAX;
+        let neighbour = self.neighbours.get_mut(&peer).expect("only neighbours are called");
+        if !has_room || !neighbour.has_signed(Signed::from_parts(holding, signature)) {
+            return false;
+        }
+        (neighbour.held, neighbour.called_at) = (Some(Held::BeforeTurn), Some(now));
+        self.dials.remove(&peer);
+        self.actions.push_back(Action::Hold(Call::Dialled(peer), self.silence()));
+        true
+    }
+
+    /// Half a round of turns.
+    fn silence(&self) -> Duration {
+        ROTA_GAP * self.neighbours.len() as u32 / 2
+    }
+}
+
+/// Nobody can foresee the nanosecond of a dial.
+fn nonce(began_at: Instant) -> u64 {
+    began_at.since_start().as_nanos() as u64
 }
 
 /// What the `other` node would take: blocks, or with the same log what it lacks of the roll call.

@@ -29,12 +29,10 @@ pub enum Message {
     WillCall,
     /// The caller dials its links only over UDP, so it has sent [`MAGIC`] as a datagram too.
     NeedsUdp,
-    /// Has the next `Has` led by a `Welcome`, at which an earlier version would hang up.
-    Hello,
-    Welcome {
-        /// After each start the callee calls every neighbour until that has answered, so it need not be watched.
-        asks_at_start: bool,
-    },
+    /// With a nonce. Asks a callee that has the same log to [hold](super::hold) the call.
+    Hold(u64),
+    /// The signature of a [`Holding`](super::Holding). It leads the next `Has`.
+    Holding([u8; 64]),
 }
 
 /// What a node holds.

@@ -7,6 +7,7 @@
 mod call_back;
 mod callers;
 mod gossip;
+mod hold;
 mod inquiry;
 mod message;
 mod neighbour;
@@ -16,6 +17,7 @@ mod rota;
 pub mod tuning;
 
 pub use gossip::{Action, Call, Gossip};
+pub use hold::Holding;
 pub use message::{MAGIC, Message, Summary};
 pub use roll::Roll;
 pub use roll_call::{Heartbeat, Reply, Report, RollCall, RollId};

@@ -1,16 +1,16 @@
 //! When one neighbour is called, and how much it may be sent.
 
-use scree_base::{Instant, PublicKeys};
+use scree_base::{Instant, PublicKeys, Signed};
 
 use super::Summary;
+use super::hold::{Held, Holding};
 use super::tuning::{ANSWER_TIME, CALL_GAP, DOUBLINGS_MAX, FREE_COPIES};
 
 #[derive(Debug, Default)]
 pub(super) struct Neighbour {
     /// How many more calls it gets, unless one finds that it lacks nothing.
     pub tries: u8,
-    /// How many of its turns in the [rota](super::rota) it sits out.
-    pub rests: usize,
+    pub held: Option<Held>,
     /// Calls since one last found that, or saw it take something.
     pub vain_calls: u32,
     /// When its last call ended.
@@ -19,8 +19,6 @@ pub(super) struct Neighbour {
     pub awaited_since: Option<Instant>,
     /// By its last answer.
     pub has: Option<Summary>,
-    /// Since this node last [greeted](super::Gossip::greet) its neighbours.
-    pub has_answered: bool,
     pub log_debt: Debt,
     pub roll_debt: Debt,
     keys: Option<PublicKeys>,
@@ -45,6 +43,17 @@ impl Neighbour {
     /// Gives it at least one more call.
     pub fn call(&mut self) {
         self.tries = self.tries.max(1);
+    }
+
+    pub fn take_turn(&mut self) {
+        match &mut self.held {
+            Some(held) => *held = Held::PastTurn,
+            None => self.call(),
+        }
+    }
+
+    pub fn has_signed(&self, holding: Signed<Holding>) -> bool {
+        self.keys.is_some_and(|keys| holding.verify(&keys.signing).is_ok())
     }
 
     pub fn was_called(&self) -> bool {

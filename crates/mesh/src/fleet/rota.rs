@@ -1,8 +1,9 @@
-//! Without news, one neighbour after another has its turn for a call. One that is known to need none rests for some
-//! rounds. Its turns then pass unused, so it changes nothing for the others, and the node sleeps through them.
+//! Without news, one neighbour after another has its turn for a call. The turns of those that need none pass unused,
+//! so they change nothing for the others, and the node sleeps through them.
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 
 use super::neighbour::Neighbour;
@@ -21,25 +22,31 @@ impl Rota {
         Rota { at: now + ROTA_GAP, turn: node.index() }
     }
 
-    /// Of the next turn that is used.
-    pub fn due_at(&self, neighbours: &BTreeMap<NodeId, Neighbour>) -> Option<Instant> {
-        let count = neighbours.len();
-        let turns = |(place, it): (usize, &Neighbour)| self.turns_before(place, count) + count * it.rests;
-        neighbours.values().enumerate().map(turns).min().map(|turns| self.at + ROTA_GAP * turns as u32)
+    /// Of the next turn of a neighbour that `needs` one.
+    pub fn due_at(
+        &self,
+        neighbours: &BTreeMap<NodeId, Neighbour>,
+        needs: impl Fn(&Neighbour) -> bool,
+    ) -> Option<Instant> {
+        let places = neighbours.values().positions(needs);
+        places.map(|place| self.at + ROTA_GAP * self.turns_before(place, neighbours.len()) as u32).min()
     }
 
     /// Gives out the turns that have come, and returns whether there were any.
-    pub fn advance(&mut self, now: Instant, neighbours: &mut BTreeMap<NodeId, Neighbour>) -> bool {
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        neighbours: &mut BTreeMap<NodeId, Neighbour>,
+        needs: impl Fn(&Neighbour) -> bool,
+    ) -> bool {
         if now < self.at {
             return false;
         }
         let (count, turns) = (neighbours.len(), 1 + ((now - self.at).as_millis() / ROTA_GAP.as_millis()) as usize);
         for (place, neighbour) in neighbours.values_mut().enumerate() {
-            let own = turns.saturating_sub(self.turns_before(place, count)).div_ceil(count);
-            if own > neighbour.rests {
-                neighbour.call();
+            if self.turns_before(place, count) < turns && needs(neighbour) {
+                neighbour.take_turn();
             }
-            neighbour.rests = neighbour.rests.saturating_sub(own);
         }
         (self.at, self.turn) = (self.at + ROTA_GAP * turns as u32, self.turn + turns);
         true

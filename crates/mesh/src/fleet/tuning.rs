@@ -30,9 +30,11 @@ pub const DOUBLINGS_MAX: u32 = 4;
 pub const TRIES: u8 = 4;
 /// With no news, one neighbour after another gets a call at this pace.
 pub const ROTA_GAP: Duration = Duration::from_secs(2);
-/// A relay that has all that this one has, and would ask after a restart, sits out so many of its turns. The call that
-/// follows is for what no protocol foresees, such as an answer that was forged on the line.
-pub const RESTS: usize = 30;
+/// A relay [holds](super::hold) so many of its own calls open, each with a socket. Other neighbours get their turns.
+pub const HELD_MAX: usize = 64;
+/// A held call is probed twice in each round of turns. It ends once so many probes, so far apart, have had no answer.
+pub const PROBES: u32 = 3;
+pub const PROBE_GAP: Duration = Duration::from_secs(1);
 /// So many get a call right at a relay's start. One that has no more keeps calling each until it has answered.
 pub const GREETINGS: usize = 64;
 

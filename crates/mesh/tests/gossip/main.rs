@@ -8,9 +8,7 @@ use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{NodeId, Position, Topology, encode};
-use scree_mesh::fleet::tuning::{
-    CALLERS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, RESTS, ROTA_GAP, SILENCE_WAIT,
-};
+use scree_mesh::fleet::tuning::{CALLERS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, ROTA_GAP, SILENCE_WAIT};
 use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, Report, RollCall, Summary};
 use world::{Lie, World};
 
@@ -317,17 +315,17 @@ fn settled_clique(is_old: bool) -> World {
 }
 
 #[test]
-fn relays_that_agree_seldom_call_each_other_but_keep_watching_those_of_an_earlier_version() {
-    let round = 11 * ROTA_GAP * (RESTS as u32 + 1);
-    for (is_old, calls) in [(false, 11), (true, 11 * (RESTS + 1))] {
+fn relays_that_agree_do_not_call_each_other_but_keep_watching_those_of_an_earlier_version() {
+    for (is_old, calls) in [(false, 0), (true, 11 * 31)] {
         let mut world = settled_clique(is_old);
         world.dials.clear();
-        world.run(round.as_secs());
-        assert_eq!(world.dials[&R0], calls);
+        world.run((11 * 31 * ROTA_GAP).as_secs());
+        assert_eq!(world.dials.get(&R0).copied().unwrap_or(0), calls);
+        assert_eq!(world.nodes[R0.index()].poll_timeout().is_some(), is_old);
     }
 }
 
-/// Its one honest neighbour has it rest, and cannot be reached at first. A round of either takes 22 s.
+/// Its one honest neighbour has held a call to it, and cannot be reached at first. A round of either takes 22 s.
 #[test]
 fn a_relay_that_is_rolled_back_among_liars_catches_up_within_a_round_of_the_end_of_an_outage() {
     for outage_s in (0..100).step_by(7) {
@@ -354,12 +352,28 @@ fn a_relay_that_has_missed_a_change_among_liars_gets_it_within_a_round_of_the_en
     }
 }
 
+/// No clock is set, and no connection is closed.
 #[test]
-fn a_relay_that_is_resumed_from_a_snapshot_catches_up_once_it_greets() {
-    let (mut world, mut earlier) = (settled_clique(false), settled_clique(false));
+fn a_relay_that_is_resumed_from_a_snapshot_among_liars_catches_up_within_a_round() {
+    for rest_s in (30..100).step_by(9) {
+        let (mut world, earlier) = (settled_clique(false), settled_clique(false));
+        world.rekey([NodeId::relay(1)]);
+        world.run(rest_s);
+        world.corrupt = relays(10).skip(1).map(|liar| (liar, Lie::Agrees)).collect();
+        world.corrupt.insert(NodeId::relay(11), Lie::Agrees);
+        world.resume(R0, earlier);
+        world.run_until(23, |world| world.has_log(R0));
+    }
+}
+
+/// For a while somebody answers in its name, and in its neighbours' names to it.
+#[test]
+fn a_relay_whose_answers_were_forged_catches_up_within_a_round() {
+    let mut world = settled_clique(false);
+    world.corrupt.insert(R0, Lie::Agrees);
     world.rekey([NodeId::relay(1)]);
-    world.run(30);
-    std::mem::swap(&mut world.nodes[R0.index()], &mut earlier.nodes[R0.index()]);
-    world.nodes[R0.index()].greet();
-    world.run_until(2, |world| world.has_log(R0));
+    world.run(60);
+    world.corrupt.clear();
+    world.mute = Some(R0);
+    world.run_until(23, |world| world.has_log(R0));
 }

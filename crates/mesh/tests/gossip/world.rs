@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use scree_base::{Authority, Change, ChangeLog, Charter, Edition, Instant, NodeId, SecretKey, Topology, Verified};
+use scree_mesh::fleet::tuning::{PROBE_GAP, PROBES};
 use scree_mesh::fleet::{Action, Call, Gossip, Message, Summary};
 
 /// All calls come from one address, so that no limit for each can help.
@@ -23,7 +24,7 @@ pub enum Lie {
     Promise,
     /// It has a later volume, it says.
     Ahead,
-    /// It has just what its caller has, and would ask after a restart.
+    /// It has just what its caller has, it says, and forges a `Holding`.
     Agrees,
 }
 
@@ -36,10 +37,12 @@ pub struct World {
     pub flaps: bool,
     /// Calls to it get no answer.
     pub unreachable: Option<NodeId>,
+    /// Its own calls get none.
+    pub mute: Option<NodeId>,
     pub log: ChangeLog,
     /// Nothing crosses this link, either way.
     pub cut: Option<[NodeId; 2]>,
-    /// Callees skip a `Hello`, as earlier versions do.
+    /// Callees skip a `Hold`, as earlier versions do.
     pub is_old: bool,
     /// By caller and callee.
     pub sent_bytes: BTreeMap<(NodeId, NodeId), usize>,
@@ -52,6 +55,8 @@ pub struct World {
     applied: Vec<u64>,
     /// Each open end, with its connection's number and the other end.
     open: BTreeMap<End, (u64, End)>,
+    /// How long each end that is held may be silent before it is probed.
+    silences: BTreeMap<End, Duration>,
     agenda: BTreeMap<(Instant, u64), Delivery>,
     count: u64,
 }
@@ -90,9 +95,11 @@ impl World {
             statement: first.statement(),
             flaps: false,
             unreachable: None,
+            mute: None,
             cut: None,
             is_old: false,
             dials: BTreeMap::new(),
+            silences: BTreeMap::new(),
             count: 0,
             topology,
             generations,
@@ -144,6 +151,19 @@ impl World {
         self.nodes[node.index()] =
             Gossip::new(self.now, &self.installed[node.index()], Vec::new(), ChangeLog::default());
         self.applied[node.index()] = 0;
+    }
+
+    /// Puts the node back to what it is in `earlier`. The other ends of its calls learn of that only by their probes, and
+    /// as late as they can.
+    pub fn resume(&mut self, node: NodeId, mut earlier: World) {
+        std::mem::swap(&mut self.nodes[node.index()], &mut earlier.nodes[node.index()]);
+        self.applied[node.index()] = earlier.applied[node.index()];
+        for (_, (number, other)) in self.open.extract_if(.., |end, _| end.0 == node) {
+            if let Some(&silence) = self.silences.get(&other) {
+                self.count += 1;
+                self.agenda.insert((self.now + silence + PROBES * PROBE_GAP, self.count), (other, number, None));
+            }
+        }
     }
 
     pub fn honest(&self) -> impl Iterator<Item = NodeId> {
@@ -207,6 +227,7 @@ impl World {
                 match action {
                     Action::Dial(peer) => self.dial(node, peer),
                     Action::Send(call, bytes) => self.send((node, call), bytes),
+                    Action::Hold(call, silence) => drop(self.silences.insert((node, call), silence)),
                     Action::Close(call) => self.close((node, call)),
                 }
             }
@@ -225,7 +246,8 @@ impl World {
     fn dial(&mut self, node: NodeId, peer: NodeId) {
         self.count += 1;
         *self.dials.entry(node).or_default() += 1;
-        if self.unreachable == Some(peer) || self.cut.is_some_and(|cut| cut == [node, peer] || cut == [peer, node]) {
+        let is_cut = self.cut.is_some_and(|cut| cut == [node, peer] || cut == [peer, node]);
+        if self.unreachable == Some(peer) || self.mute == Some(node) || is_cut {
             return;
         }
         let is_honest = !self.corrupt.contains_key(&peer);
@@ -237,8 +259,8 @@ impl World {
     }
 
     fn send(&mut self, from: End, mut bytes: Vec<u8>) {
-        let hello = Message::Hello.encode();
-        if let Some(place) = bytes.windows(hello.len()).position(|it| self.is_old && it == hello) {
+        let hold = &Message::Hold(0).encode()[..=size_of::<u32>()];
+        if let Some(place) = bytes.windows(hold.len()).position(|it| self.is_old && it == hold) {
             bytes[place + size_of::<u32>()] = u8::MAX;
         }
         let Some(&(number, to)) = self.open.get(&from) else { return };
@@ -254,10 +276,12 @@ impl World {
             Some(Lie::Ahead) => scree_base::Position { volume: 99, serial: 99, blocks: 1 },
             Some(Lie::Agrees) => self.nodes[from.0.index()].log().position(),
         };
+        let mut has = Summary { log, ..Summary::default() };
         if self.corrupt[&to.0] == Lie::Agrees {
-            self.post(to.0, from, number, Some(Message::Welcome { asks_at_start: true }.encode()));
+            let roll = self.nodes[from.0.index()].roll().map(|roll| roll.id()).unwrap_or_default();
+            (has.roll, has.replies) = (roll, vec![u8::MAX; 128]);
+            self.post(to.0, from, number, Some(Message::Holding([0; 64]).encode()));
         }
-        let has = Summary { log, ..Summary::default() };
         self.post(to.0, from, number, Some(Message::Has { has, hears_more: true }.encode()));
     }
 
