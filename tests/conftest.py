@@ -42,18 +42,18 @@ def start(stack, command, **options):
     return process
 
 
-def write_topology(path, routes):
+def write_topology(path, routes, **more):
     relays = {node for route in routes for node in route[1:-1]}
     links = [route[index : index + 2] for route in routes for index in range(len(route) - 1)]
-    path.write_text(json.dumps({"relays": len(relays), "links": links}))
+    path.write_text(json.dumps({"relays": len(relays), "links": links, **more}))
     return path
 
 
 class Mesh:
     """A running mesh under `scree-lab up`. It has the fields of `mesh.json`, such as `sender_api`."""
 
-    def __init__(self, stack, folder, routes, window):
-        topology, addresses = write_topology(folder / "topology.json", routes), folder / "mesh/mesh.json"
+    def __init__(self, stack, folder, routes, window, **more):
+        topology, addresses = write_topology(folder / "topology.json", routes, **more), folder / "mesh/mesh.json"
         options = ["--topology", topology, "--dir", addresses.parent, "--window", str(window)]
         start(stack, [PROGRAMS / "scree-lab", "up", *options])
         eventually(addresses.exists)
@@ -162,8 +162,8 @@ def stack(folder):
 
 @pytest.fixture
 def make_mesh(stack, folder):
-    def make(routes=TWO_ROUTES, window=200_000):
-        mesh = Mesh(stack, folder, routes, window)
+    def make(routes=TWO_ROUTES, window=200_000, **more):
+        mesh = Mesh(stack, folder, routes, window, **more)
         mesh.await_findings()
         return mesh
 

@@ -58,6 +58,20 @@ def test_each_end_shows_how_far_the_readers_are_behind(plant, page, end, name):
     expect(page.locator("#rate path.main")).to_have_attribute("d", re.compile("L"))
 
 
+def test_it_lists_the_streams_and_draws_the_one_that_is_chosen(make_mesh, page):
+    mesh = make_mesh(streams={"results": {"from": "receiver"}, "history": {"from": "sender"}})
+    mesh.send(b"open")
+    page.goto(mesh.sender_admin)
+    expect(page.locator("#streams li.ok")).to_contain_text(["mainsent here", "historysent here", "resultsreceived"])
+    expect(page.locator("#position")).to_have_text("Saved through position 1")
+    page.locator("#streams a", has_text="history").click()
+    expect(page.locator("#position")).to_have_text("Saved through position 0")
+    expect(page.locator("#window")).to_contain_text("all is saved")
+    page.goto(f"{mesh.sender_admin}/?stream=nothing")
+    expect(page.locator("#health")).to_have_text("Healthy")
+    expect(page.locator("main")).to_be_hidden()
+
+
 def test_every_view_tells_a_suspected_dropper_from_its_honest_neighbour(make_mesh, page):
     mesh = make_mesh([["sender", "r0", "r1", "receiver"]])
     mesh.inject("corrupt", relays=["r0"], **{"as": {"kind": "alibi", "one_in": 50}})

@@ -1,4 +1,5 @@
 # Example rules, for a job named "scree" that scrapes every member of both ends. Set the limits to suit your mesh.
+# A series with the label `stream` is of one stream beside main. Health and findings without it are the whole site's.
 groups:
   - name: scree
     rules:
@@ -11,14 +12,14 @@ groups:
 
       # Goes by health and not by finding, so that a stall whose reason changes is still one stall.
       - alert: ScreeStalledOrRefusing
-        expr: scree_health == 2
+        expr: scree_health{stream=""} == 2
         for: 15s
         labels: {severity: page}
         annotations:
-          summary: "The stream is stalled or refusing at {{ $labels.instance }}. `scree status` says why."
+          summary: "A stream is stalled or refusing at {{ $labels.instance }}. `scree status` says why."
 
       - alert: ScreeWarning
-        expr: scree_finding == 1
+        expr: scree_finding{stream=""} == 1
         for: 5m
         labels: {severity: ticket}
         annotations:

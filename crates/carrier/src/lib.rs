@@ -10,6 +10,7 @@ mod port;
 
 use bytes::Bytes;
 use frame::Header;
+pub use frame::{Badge, StatusKey};
 pub use port::{Port, may_send_note, send_note};
 use scree_base::{Instant, Lane, Rope};
 use scree_mesh::{Conviction, Event};
@@ -19,7 +20,7 @@ use scree_stream::{Endpoint, STREAMS_MAX, StreamId};
 #[derive(Debug, Default)]
 pub struct Carrier {
     /// From stream 1 on.
-    ids: Vec<StreamId>,
+    badges: Vec<Badge>,
     strays: u64,
     far_streams: Option<u8>,
 }
@@ -47,16 +48,16 @@ pub enum BadStream {
 }
 
 impl Carrier {
-    /// Gives the next number to the stream with that declared id. All but its backfills go in the lane `class`.
-    pub fn add(&mut self, id: StreamId, class: Lane) -> Result<Port, BadStream> {
-        if self.ids.contains(&id) {
-            return Err(BadStream::SameId(id));
+    /// Gives the next number to that stream. All but its backfills go in the lane `class`.
+    pub fn add(&mut self, badge: Badge, class: Lane) -> Result<Port, BadStream> {
+        if self.badges.iter().any(|known| known.id == badge.id) {
+            return Err(BadStream::SameId(badge.id));
         }
-        if self.ids.len() + 1 == STREAMS_MAX {
+        if self.badges.len() + 1 == STREAMS_MAX {
             return Err(BadStream::TooMany);
         }
-        self.ids.push(id);
-        Ok(Port::new(self.ids.len() as u8, Some(id), class))
+        self.badges.push(badge);
+        Ok(Port::new(self.badges.len() as u8, Some(badge), class))
     }
 
     /// `None` for a stray.
@@ -85,8 +86,8 @@ impl Carrier {
     }
 
     fn sort_item(&self, mut item: Rope) -> Option<Delivery> {
-        let number = |id| Some(self.ids.iter().position(|&known| known == id)? + 1);
-        Some(match frame::unwrap(&mut item).ok()? {
+        let number = |id| Some(self.badges.iter().position(|known| known.id == id)? + 1);
+        Some(match frame::unwrap(&mut item, &self.badges).ok()? {
             None => Delivery::Stream(0, Input::Item(item)),
             Some(Header::Item(id)) => Delivery::Stream(number(id)?, Input::Item(item)),
             Some(Header::Status(id, ..)) => Delivery::Stream(number(id)?, Input::Status(item.join())),

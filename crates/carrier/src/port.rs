@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use scree_base::{Flow, Instant, Lane, PerLane, Rope};
 use scree_mesh::MeshEndpoint;
-use scree_stream::{MeshCall, StreamId};
+use scree_stream::MeshCall;
 
-use crate::frame::{Header, add_count, wrap, wrap_status};
+use crate::frame::{Badge, Header, add_count, wrap, wrap_status};
 
 /// One stream's way into the mesh. It has no state, so each stream's thread can keep a copy.
 #[derive(Clone, Copy, Debug)]
 pub struct Port {
     /// `None` for `main`, which alone has the packets' status, chooses between twins, and leads or follows.
-    id: Option<StreamId>,
+    badge: Option<Badge>,
     /// For the items of each of the stream's own lanes, which keep their order.
     flows: PerLane<Flow>,
     /// How many the site knows of. Only `main` tells the far site.
@@ -27,15 +27,15 @@ impl Port {
     }
 
     /// `class` is the lane for all but the stream's backfills.
-    pub(crate) const fn new(index: u8, id: Option<StreamId>, class: Lane) -> Port {
+    pub(crate) const fn new(index: u8, badge: Option<Badge>, class: Lane) -> Port {
         let flows = [Flow { lane: class, number: 2 * index }, Flow { lane: Lane::Bulk, number: 2 * index + 1 }];
-        Port { id, flows: PerLane(flows), streams: 1 }
+        Port { badge, flows: PerLane(flows), streams: 1 }
     }
 
     /// Calls must be made in the order in which the stream gave them.
     pub fn apply(self, call: MeshCall, mesh_endpoint: &mut MeshEndpoint, now: Instant) {
-        let Port { id, flows, streams } = self;
-        match (call, id) {
+        let Port { badge, flows, streams } = self;
+        match (call, badge) {
             (MeshCall::Send { lane, item, payload_bytes }, _) => {
                 mesh_endpoint.send_in(flows[lane], self.frame(item), payload_bytes);
             }
@@ -46,8 +46,8 @@ impl Port {
             (MeshCall::Join(session), None) => mesh_endpoint.join(session),
             (MeshCall::Lead(term), None) => mesh_endpoint.lead(now, term),
             (MeshCall::Follow, None) => mesh_endpoint.follow(now),
-            (MeshCall::SetStatus(status), Some(id)) => {
-                mesh_endpoint.set_flow_status(flows[Lane::Live], Some(wrap_status(id, status)));
+            (MeshCall::SetStatus(status), Some(badge)) => {
+                mesh_endpoint.set_flow_status(flows[Lane::Live], Some(wrap_status(&badge, status)));
             }
             (MeshCall::Join(_) | MeshCall::Lead(_), Some(_)) => {}
             (MeshCall::Follow, Some(_)) => {
@@ -58,7 +58,7 @@ impl Port {
     }
 
     fn frame(self, item: Rope) -> Rope {
-        if let Some(id) = self.id { wrap(Header::Item(id), &item) } else { item }
+        if let Some(Badge { id, .. }) = self.badge { wrap(Header::Item(id), &item) } else { item }
     }
 }
 

@@ -20,6 +20,10 @@ fn id(number: u8) -> StreamId {
     StreamId([number; 16])
 }
 
+fn badge(number: u8) -> Badge {
+    Badge { id: id(number), key: StatusKey([number; 32]) }
+}
+
 fn endpoint(node: NodeId, seed: u8) -> MeshEndpoint {
     let (root, key) = (SecretKey::from_seed([9; 32]), |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]));
     let topology = Topology { relays: 0, links: vec![ENDS.into()] };
@@ -36,7 +40,7 @@ impl Pair {
 
     /// At both sites.
     fn add(&mut self, number: u8, class: Lane) -> Port {
-        self.carriers.each_mut().map(|carrier| carrier.add(id(number), class).unwrap())[0]
+        self.carriers.each_mut().map(|carrier| carrier.add(badge(number), class).unwrap())[0]
     }
 
     fn call(&mut self, site: usize, port: Port, call: MeshCall) {
@@ -104,8 +108,8 @@ fn sorted(mut seen: Vec<String>) -> Vec<String> {
 #[test]
 fn a_frame_reaches_only_the_stream_with_its_id_however_the_sites_number_theirs() {
     let mut pair = Pair::new();
-    let ports = [1, 2, 3].map(|number| pair.carriers[0].add(id(number), Lane::Live).unwrap());
-    [3, 1].into_iter().for_each(|number| _ = pair.carriers[1].add(id(number), Lane::Bulk).unwrap());
+    let ports = [1, 2, 3].map(|number| pair.carriers[0].add(badge(number), Lane::Live).unwrap());
+    [3, 1].into_iter().for_each(|number| _ = pair.carriers[1].add(badge(number), Lane::Bulk).unwrap());
     for (port, name) in [Port::MAIN].into_iter().chain(ports).zip(["\0main", "one", "two", "three"]) {
         pair.send(port, Lane::Live, name);
         pair.call(0, port, MeshCall::SetStatus(name.into()));
@@ -162,7 +166,7 @@ fn a_status_is_repeated_from_either_site_until_its_stream_steps_down() {
 #[test]
 fn frames_copy_no_payload() {
     let (payload, mut carrier) = (Bytes::from(vec![7; 1000]), Carrier::default());
-    carrier.add(id(1), Lane::Live).unwrap();
+    carrier.add(badge(1), Lane::Live).unwrap();
     let framed = frame::wrap(Header::Item(id(1)), &payload.clone().into());
     for item in [payload.clone().into(), framed] {
         let Some(Delivery::Stream(_, Input::Item(item))) = carrier.sort(Event::Item(item)) else { panic!() };
@@ -173,9 +177,9 @@ fn frames_copy_no_payload() {
 #[test]
 fn a_status_that_is_cut_short_or_made_of_two_is_a_stray() {
     let mut carrier = Carrier::default();
-    [1, 2].into_iter().for_each(|number| _ = carrier.add(id(number), Lane::Live).unwrap());
+    [1, 2].into_iter().for_each(|number| _ = carrier.add(badge(number), Lane::Live).unwrap());
     let [own, later, other] =
-        [(1, "aa"), (1, "bb"), (2, "aa")].map(|(it, text)| frame::wrap_status(id(it), text.into()).join());
+        [(1, "aa"), (1, "bb"), (2, "aa")].map(|(it, text)| frame::wrap_status(&badge(it), text.into()).join());
     for at in 16..own.len() {
         let spliced = [&later, &other].map(|rest| Bytes::from([&own[..at], &rest[at..]].concat()));
         for item in spliced.into_iter().chain([own.slice(..at)]) {
@@ -185,6 +189,16 @@ fn a_status_that_is_cut_short_or_made_of_two_is_a_stray() {
             );
         }
     }
+}
+
+/// A producer knows the stream's id from its receipts.
+#[test]
+fn a_status_that_was_made_without_the_streams_key_is_a_stray() {
+    let mut carrier = Carrier::default();
+    carrier.add(badge(1), Lane::Live).unwrap();
+    let is_taken =
+        |key| carrier.sort(Event::Item(frame::wrap_status(&Badge { id: id(1), key }, "aa".into()))).is_some();
+    assert_eq!([badge(1).key, StatusKey([0; 32])].map(is_taken), [true, false]);
 }
 
 #[test]
@@ -201,7 +215,7 @@ fn mains_status_tells_the_far_site_how_many_streams_there_are() {
 #[test]
 fn a_site_has_eight_streams_with_ids_of_their_own() {
     let mut carrier = Carrier::default();
-    (1..8).for_each(|number| _ = carrier.add(id(number), Lane::Bulk).unwrap());
-    assert_eq!(carrier.add(id(7), Lane::Live).unwrap_err(), BadStream::SameId(id(7)));
-    assert_eq!(carrier.add(id(8), Lane::Live).unwrap_err(), BadStream::TooMany);
+    (1..8).for_each(|number| _ = carrier.add(badge(number), Lane::Bulk).unwrap());
+    assert_eq!(carrier.add(badge(7), Lane::Live).unwrap_err(), BadStream::SameId(id(7)));
+    assert_eq!(carrier.add(badge(8), Lane::Live).unwrap_err(), BadStream::TooMany);
 }

@@ -6,16 +6,16 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use axum::Router;
 use itertools::Itertools;
-use scree_carrier::{Carrier, Input, Port};
+use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
 use scree_net::Identity;
 use scree_node::Config;
-use scree_stream::{Endpoint, MAIN, Receiver};
+use scree_stream::{Endpoint, MAIN, Receiver, Report};
 
 use crate::call_error::{CallError, Cause};
-use crate::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config, usual_folders};
+use crate::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config, stream_file, usual_folders};
 use crate::receiving::{Receiving, readers};
 use crate::sending::{Sending, submit};
 use crate::stream::{Site, Stream};
@@ -83,6 +83,10 @@ impl Service {
 
     pub fn receiving(Stream { driver, store, .. }: &Stream<Receiving>, _: &Site) -> Service {
         Service::Receiving(readers::Service::new(driver.clone(), store.clone()))
+    }
+
+    pub fn report(&self) -> Report {
+        with_driver!(self, driver => driver.report())
     }
 
     fn take(&self, Standing { identity: Identity { charter, key, .. }, is_fenced }: &Standing) {
@@ -246,8 +250,9 @@ impl Hosted {
 impl Planned {
     fn new(site: &Config, name: &str, slot: usize, carrier: &mut Carrier) -> Result<Planned> {
         let (config, usual_folders) = (stream_config(site, name)?, usual_folders(site, name)?);
-        let id = config.endpoint()?.stream.declaration.as_ref().context("it has no declaration")?.id;
-        let port = carrier.add(id, site.endpoint()?.streams[name].class.into())?;
+        let file = stream_file(site, name)?;
+        let badge = Badge { id: file.declaration.id, key: StatusKey(file.status_key) };
+        let port = carrier.add(badge, site.endpoint()?.streams[name].class.into())?;
         Ok(Planned { slot, config, port, usual_folders })
     }
 }

@@ -50,7 +50,7 @@ pub use self::folders::data::{
 };
 pub use self::folders::rehearsal::{rehearse_start, starts_as_member};
 pub use self::folders::shown_stop::last_shown_stop;
-pub use self::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config};
+pub use self::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config, stream_file};
 use self::folders::{OpenLone, data, rehearsal, upgrade};
 use self::hosted::{Hosted, Open, Service};
 use self::kafka::Kafka;
@@ -188,6 +188,7 @@ fn serve<R: Role>(
         first_contact().then(|()| for_admins(listener, routes))
     })?;
     let opener = Opener {
+        site: config.clone(),
         hosted: hosted.clone(),
         lock_folders,
         papers: papers.clone(),

@@ -13,8 +13,10 @@ use scree_stream::{Receiver, Sender};
 use tracing::Instrument;
 
 use crate::admin;
-use crate::driver::Role;
+use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
+use crate::folders::data::anchor_path;
+use crate::folders::room::Floor;
 use crate::hosted::{Hosted, Open, Planned, Service};
 use crate::papers::Papers;
 use crate::site::exclusions::Exclusions;
@@ -26,12 +28,14 @@ const FIRST_TRY_WAIT_MAX: Duration = Duration::from_millis(500);
 /// A disk may come late. The gap doubles, since a try may read much of the log.
 const RETRY_GAP_MIN: Duration = Duration::from_secs(1);
 const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
+const FLOOR_REVIEW_GAP: Duration = Duration::from_secs(1);
 
 /// Gives the data folder and the anchor of the stream that a config describes.
 pub type LockFolders = Arc<dyn Fn(&Config) -> Result<[Arc<dyn Disk>; 2]> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Opener {
+    pub site: Config,
     pub hosted: Arc<Hosted>,
     pub lock_folders: LockFolders,
     pub papers: Papers,
@@ -83,7 +87,11 @@ impl Opener {
             (&self.papers.of_stream(folders.clone(), usual_folders)?, self.mesh_endpoint.clone());
         let site =
             Site { config, identity, papers, mesh_endpoint, port: *port, clock: self.clock, peers: None, roster: None };
-        let stream = Stream::<R>::start(&site, folders, open_lone)?;
+        let ([disk, anchor], own, mains) = (folders, config.endpoint()?, self.site.endpoint()?);
+        let floor =
+            Floor::new((&own.data, &own.stream), (&[mains.data.clone(), anchor_path(&self.site)?], &mains.stream))?;
+        let stream = Stream::<R>::start(&site, [floor.guard(disk), anchor], open_lone)?;
+        self.operators.spawn(review(floor, stream.driver.clone(), self.hosted.clone()));
         let (driver, log) = (stream.driver.clone(), stream.store.log().clone());
         let (exclusions, reloader) = (self.exclusions.clone(), self.reloader.clone());
         let watch = Watch::new(papers.clone(), driver, exclusions, reloader, Default::default(), log, config)?;
@@ -93,5 +101,12 @@ impl Opener {
         let routes = admin::stream::routes(&stream, watch.clone(), papers.intake.clone(), None);
         self.hosted.admit(*slot, Open { service: service(&stream, &site), watch, routes });
         Ok(())
+    }
+}
+
+async fn review(floor: Arc<Floor>, driver: Arc<Driver<impl Role>>, hosted: Arc<Hosted>) {
+    loop {
+        floor.review(driver.report().log_bytes, hosted.main().service.report().log_bytes);
+        tokio::time::sleep(FLOOR_REVIEW_GAP).await;
     }
 }

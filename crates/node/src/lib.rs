@@ -39,4 +39,4 @@ pub use config::{Config, EndpointConfig, TlsConfig};
 pub use kafka_config::KafkaConfig;
 pub use layout::{config_path, data_path, key_path, root_key_path};
 pub use standing::Standing;
-pub use streams_config::{Class, PlannedStream, StreamConfig};
+pub use streams_config::{Class, PlannedStream, StreamConfig, StreamFile};

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{Lane, NodeId, PublicKey, Signed, Verified, decode};
-use scree_stream::Declaration;
+use scree_base::{Lane, NodeId, PublicKey, Signed, Verified, decode, encode};
+use scree_stream::{Declaration, Digest};
 use serde::{Deserialize, Serialize};
 
 use crate::{input, layout};
@@ -42,6 +42,15 @@ pub struct StreamConfig {
     pub stream: scree_stream::Settings,
 }
 
+/// What both sites have in `NAME.stream`.
+pub struct StreamFile {
+    pub declaration: Verified<Declaration>,
+    /// No producer may know it.
+    pub status_key: [u8; 32],
+}
+
+type Body = (Signed<Declaration>, [u8; 32]);
+
 impl From<Class> for Lane {
     fn from(class: Class) -> Lane {
         if class == Class::Live { Lane::Live } else { Lane::Bulk }
@@ -54,12 +63,21 @@ impl StreamConfig {
         StreamConfig { declaration: layout::declaration(name).into(), data: None, anchor: None, class, stream }
     }
 
-    pub fn read_declaration(&self, name: &str, root: &PublicKey) -> Result<Verified<Declaration>> {
-        let path = self.declaration.display();
-        let signed = decode::<Signed<Declaration>>(&input::PROOF.read(&self.declaration)?);
-        let signed = signed.with_context(|| format!("{path} is no declaration ({})", input::BINARY))?;
-        let declaration = signed.verify(root).with_context(|| format!("the root key has not signed {path}"))?;
+    pub fn read_file(&self, name: &str, root: &PublicKey) -> Result<StreamFile> {
+        let (path, bytes) = (self.declaration.display(), input::PROOF.read(&self.declaration)?);
+        let (body, _) = decode::<(Body, Digest)>(&bytes)
+            .ok()
+            .filter(|(body, digest)| Digest::of(&encode(body)) == *digest)
+            .with_context(|| format!("{path} is no declaration ({})", input::BINARY))?;
+        let declaration = body.0.verify(root).with_context(|| format!("the root key has not signed {path}"))?;
         ensure!(declaration.name == name, "{path} declares {}, and not {name}", declaration.name);
-        Ok(declaration)
+        Ok(StreamFile { declaration, status_key: body.1 })
+    }
+}
+
+impl StreamFile {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let body: Body = (self.declaration.signed().clone(), self.status_key);
+        encode(&(&body, Digest::of(&encode(&body))))
     }
 }

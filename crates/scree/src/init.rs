@@ -5,17 +5,16 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{Authority, NodeId, PublicKeys, Seat, SecretKey, encode};
+use scree_base::{Authority, NodeId, PublicKeys, Seat, SecretKey};
 use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::layout::{
-    CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path, stream_folder,
-    stream_of,
+    CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path, stream_of,
 };
 use scree_node::membership::{CharterFiles, FOUNDING_SERIAL, Member, OfflineCa, Roster, write_public_files};
 use scree_node::{Config, EndpointConfig, StreamConfig, folder, key_file, output, published};
 use scree_stream::{Declaration, STREAMS_MAX};
 
-use crate::Plan;
+use crate::{Plan, declare};
 
 /// Makes every node's key here, which is for trials. See [`enrol`].
 pub fn init(dir: &Path, plan: &Plan) -> Result<Roster> {
@@ -70,7 +69,10 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     let founding = Founding { dir, plan, root, authority };
     founding.write_nodes(plan.nodes())?;
     found_stream(dir, rand::random())?;
-    declarations.into_iter().try_for_each(|declaration| founding.found_declared(declaration))?;
+    for declaration in declarations {
+        let own = StreamConfig::new(&declaration.name, plan.streams[&declaration.name].class, plan.stream.clone());
+        declare::found_stream(dir, &founding.root, declaration, &own)?;
+    }
     sync_nodes(dir, plan)?;
     Ok(roster)
 }
@@ -103,6 +105,7 @@ pub struct Secrets<'a> {
 /// Like [`init`], for some of the nodes. Unless one is an endpoint, its signing does not grow with the mesh.
 pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<NodeId>) -> Result<()> {
     ensure_absent(dir, [root_key_path(dir)])?;
+    ensure!(plan.streams.is_empty(), "a mesh that is founded in shares has only the stream main");
     let Secrets { root, key_of, stream_seed } = secrets;
     let has_endpoint = nodes.iter().any(|node| !node.is_relay());
     // A relay's charter has the keys of its neighbours and of the endpoints. An endpoint's has all.
@@ -154,17 +157,6 @@ impl Founding<'_> {
         })
     }
 
-    fn found_declared(&self, declaration: Declaration) -> Result<()> {
-        let (name, signed) = (&declaration.name, encode(&self.root.sign(declaration.clone())));
-        let prepare = |node| {
-            let config = Config::load(&config_path(self.dir, node))?;
-            output::put_new(&config.endpoint()?.streams[name].declaration, &signed)?;
-            scree_endpoint::lock_data(&stream_folder(&config.endpoint()?.data, name))
-        };
-        let disks = [prepare(NodeId::SENDER)?, prepare(NodeId::RECEIVER)?];
-        scree_stream::found_declared(disks, &declaration).with_context(|| format!("cannot start the stream {name}"))
-    }
-
     fn write_node(&self, node: NodeId, files: &CharterFiles) -> Result<()> {
         let plan = self.plan;
         let endpoint = (!node.is_relay()).then(|| EndpointConfig {
@@ -176,11 +168,7 @@ impl Founding<'_> {
             tls: None,
             kafka: None,
             stream: plan.stream.clone(),
-            streams: plan
-                .streams
-                .iter()
-                .map(|(name, it)| (name.clone(), StreamConfig::new(name, it.class, plan.stream.clone())))
-                .collect(),
+            streams: Default::default(),
             mesh: plan.mesh.clone(),
         });
         let config = Config::new(node, plan.addresses[&node], endpoint);

@@ -1,10 +1,12 @@
 //! Founds a mesh: its keys, charters, configs and the two data folders. The commands are in the binary.
 #![forbid(unsafe_code)]
 
+mod declare;
 mod init;
 mod inventory;
 mod plan;
 
+pub use declare::{adopt_stream, found_stream};
 pub use init::{Secrets, enrol, init, init_share};
 pub use inventory::Inventory;
 pub use plan::Plan;

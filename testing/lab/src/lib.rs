@@ -27,4 +27,4 @@ mod usage;
 mod wire;
 
 pub use interrupt::Interrupt;
-pub use launcher::{Addresses, Mesh, Retention};
+pub use launcher::{Addresses, Extras, Mesh, Retention};

@@ -30,6 +30,8 @@ pub struct Lease {
     quota: Quota,
     holder: Holder,
     amount: usize,
+    /// Of another quota. It goes back with this one, and keeps its size.
+    _other: Option<Box<Lease>>,
 }
 
 impl Quota {
@@ -43,7 +45,7 @@ impl Quota {
     }
 
     pub fn empty_lease(&self, holder: &Holder) -> Lease {
-        Lease { quota: self.clone(), holder: holder.clone(), amount: 0 }
+        Lease { quota: self.clone(), holder: holder.clone(), amount: 0, _other: None }
     }
 
     pub fn free(&self) -> usize {
@@ -58,6 +60,11 @@ impl Quota {
 impl Lease {
     pub fn amount(&self) -> usize {
         self.amount
+    }
+
+    pub fn with(mut self, other: Option<Lease>) -> Lease {
+        self._other = other.map(Box::new);
+        self
     }
 
     /// It stays as it is if it may not grow that far. It can always shrink.

@@ -20,6 +20,7 @@ pub async fn site_status(hosted: &Hosted, look: Look) -> Status {
     let others = &hosted.slots()[1..];
     let ask = async |slot: &Slot| Ok(slot.served()?.watch.look(look).await);
     let (mut site, answers) = tokio::join!(hosted.main().watch.look(look), join_all(others.iter().map(ask)));
+    site.summary.main_health = hosted.has_several().then_some(site.summary.health);
     let mains = site.summary.findings.clone();
     for (Slot { name, .. }, answer) in others.iter().zip(answers) {
         match answer {

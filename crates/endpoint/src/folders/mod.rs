@@ -3,6 +3,7 @@
 pub mod data;
 pub mod flush;
 pub mod rehearsal;
+pub mod room;
 pub mod shown_stop;
 pub mod streams;
 pub mod upgrade;

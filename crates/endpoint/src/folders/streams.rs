@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use scree_base::{Charter, NodeId};
 use scree_node::layout::{stream_folder, stream_of};
-use scree_node::{Config, EndpointConfig, folder, key_file};
+use scree_node::{Config, EndpointConfig, StreamFile, folder, key_file};
 use scree_stream::{MAIN, Settings};
 
 use super::data::anchor_path;
@@ -18,15 +18,20 @@ pub fn stream_config(config: &Config, name: &str) -> Result<Config> {
     if name == MAIN {
         return Ok(config.clone());
     }
-    let site = config.endpoint()?;
-    let own = site.streams.get(name).with_context(|| format!("{} has no stream {name}", config.path.display()))?;
-    let declaration = Some(own.read_declaration(name, &key_file::read_public(&config.root_key)?)?);
+    let (site, declaration) = (config.endpoint()?, Some(stream_file(config, name)?.declaration));
+    let own = &site.streams[name];
     let [data, anchor] = usual_folders(config, name)?;
     let (data, anchor) = (own.data.clone().unwrap_or(data), own.anchor.clone().unwrap_or(anchor));
     ensure!(data != anchor, "`anchor` and `data` are the same folder, and the first must outlast the second");
     let (stream, streams) = (Settings { declaration, ..own.stream.clone() }, BTreeMap::new());
     let endpoint = EndpointConfig { data, anchor: Some(anchor), stream, streams, kafka: None, ..site.clone() };
     Ok(Config { endpoint: Some(endpoint), ..config.clone() })
+}
+
+pub fn stream_file(config: &Config, name: &str) -> Result<StreamFile> {
+    let own = config.endpoint()?.streams.get(name);
+    let own = own.with_context(|| format!("{} has no stream {name}", config.path.display()))?;
+    own.read_file(name, &key_file::read_public(&config.root_key)?)
 }
 
 /// Inside `main`'s data folder, and inside its anchor.

@@ -56,8 +56,18 @@ fn rights<T>(request: &Request<T>, stream: &str) -> Rights {
     request.extensions().get::<Rights>().expect("every connection comes through a listener").clone().in_stream(stream)
 }
 
-fn caller<T>(request: &Request<T>, stream: &str) -> (Rights, Allowance) {
-    (rights(request, stream), request.extensions().get::<Allowance>().cloned().expect("each call is given one"))
+/// As for `main` at a site that has no other stream.
+fn caller<T>(request: &Request<T>) -> (Rights, Allowance) {
+    (rights(request, ""), request.extensions().get::<Allowance>().cloned().expect("each call is given one"))
+}
+
+fn in_stream(
+    (rights, allowance): (Rights, Allowance),
+    hosted: &Hosted,
+    name: &str,
+) -> Result<(Rights, Allowance), CallError> {
+    let name = &*hosted.named(name)?.name;
+    Ok((rights.in_stream(name), allowance.in_stream(hosted.has_several().then_some(name))))
 }
 
 fn wants_keepalives<T>(request: &Request<T>) -> bool {

@@ -15,7 +15,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
 
-use super::{attributes, caller, keep_alive, rights, wants_keepalives};
+use super::{attributes, caller, in_stream, keep_alive, rights, wants_keepalives};
 use crate::hosted::Hosted;
 use crate::receiving::liveness::Heartbeat;
 use crate::receiving::read::{self, Event};
@@ -31,10 +31,12 @@ impl receiver_server::Receiver for Api {
         let keepalive = wants_keepalives(&request).then(|| ReadResponse { is_keepalive: true, ..Default::default() });
         let wants_end_position = request.get_ref().wants_end_position;
         let name = request.get_ref().stream.clone();
-        let events =
-            read::open(self.0.receiving(&name)?, caller(&request, &name), decode_read(request.into_inner())?).await?;
+        let caller = in_stream(caller(&request), &self.0, &name)?;
+        let seat = caller.1.read_seat()?;
+        let events = read::open(self.0.receiving(&name)?, caller, decode_read(request.into_inner())?).await?;
         let mut lease = (String::new(), 0);
         let responses = ReceiverStream::new(events).flat_map(move |event| {
+            let _seat = &seat;
             if let Ok(Event::Lease { token, marks_through, .. }) = &event {
                 lease = (token.clone(), *marks_through);
             }

@@ -11,9 +11,9 @@ use scree_api::v1::{self, SubmitRequest, SubmitResponse};
 use scree_stream::{Bookmark, MAIN, Placement, Reason, Refusal};
 use tonic::{Status, Streaming};
 
-use super::{attributes, caller, keep_alive, wants_keepalives};
-use crate::access::Rights;
-use crate::call_error::Cause;
+use super::{attributes, caller, in_stream, keep_alive, wants_keepalives};
+use crate::access::{Right, Rights};
+use crate::call_error::{CallError, Cause};
 use crate::hosted::Hosted;
 use crate::sending::submit::{Call, Request, Response, Service, Submitted};
 use crate::service::{Allowance, Bypass};
@@ -32,7 +32,7 @@ impl sender_server::Sender for Api {
         request: tonic::Request<Streaming<SubmitRequest>>,
     ) -> Result<tonic::Response<Self::SubmitStream>, Status> {
         let keepalive = wants_keepalives(&request).then(|| SubmitResponse { is_keepalive: true, ..Default::default() });
-        let (caller, mut requests) = (caller(&request, MAIN), Bypass::decode::<_, Bounded>(&request));
+        let (caller, mut requests) = (caller(&request), Bypass::decode::<_, Bounded>(&request));
         let (hosted, named) = (self.0.clone(), Arc::new(OnceLock::<String>::new()));
         let echo = named.clone();
         let responses = if hosted.has_several() {
@@ -40,7 +40,7 @@ impl sender_server::Sender for Api {
             let opened = async move {
                 let Some(first) = requests.next().await.transpose()? else { return Ok(stream::empty().boxed()) };
                 let service = hosted.sending(&first.0.stream)?.clone();
-                let caller = (caller.0.in_stream(&first.0.stream), caller.1);
+                let caller = in_stream(caller, &hosted, &first.0.stream)?;
                 open(service, caller, stream::iter([Ok(first)]).chain(requests).boxed(), hosted, named)
             };
             stream::once(opened).try_flatten().boxed()
@@ -70,7 +70,12 @@ fn open(
         }
         Ok(decode_request(request)?)
     });
-    Ok(Call::open(service, caller, requests.boxed())?.map(|response| Ok(encode_response(response?))).boxed())
+    let seat = caller.0.has_any(Right::Submit("")).then(|| caller.1.submit_seat()).transpose()?;
+    let encode = move |response: Result<_, CallError>| {
+        let _seat = &seat;
+        Ok(encode_response(response?))
+    };
+    Ok(Call::open(service, caller, requests.boxed())?.map(encode).boxed())
 }
 
 /// A request whose decoder keeps only one of the attributes that are too many.

@@ -19,7 +19,7 @@ use crate::leadership::stepped_down;
 use crate::term::Term;
 
 /// Reads of the log under way at once, which bounds what is unpacked and not yet counted.
-static LOG_READS: Semaphore = Semaphore::const_new(8);
+const LOG_READS_MAX: usize = 8;
 /// A change of a reader's standing is answered once it is on disk. That is looked for this often, for 5 s.
 const SYNC_CHECK_GAP: Duration = Duration::from_millis(10);
 const SYNC_CHECKS_MAX: usize = 500;
@@ -30,6 +30,8 @@ pub struct Service {
     pub driver: Arc<Driver<Receiving>>,
     pub store: Store,
     history: Arc<History>,
+    /// Each stream has its own, since its disk may hang.
+    log_reads: Arc<Semaphore>,
 }
 
 pub struct Confirmation {
@@ -42,7 +44,12 @@ pub struct Confirmation {
 
 impl Service {
     pub fn new(driver: Arc<Driver<Receiving>>, store: Store) -> Service {
-        Service { history: Arc::new(History::new(store.clone())), driver, store }
+        Service {
+            history: Arc::new(History::new(store.clone())),
+            driver,
+            store,
+            log_reads: Semaphore::new(LOG_READS_MAX).into(),
+        }
     }
 
     pub async fn confirm(&self, rights: &Rights, confirmation: Confirmation) -> Result<(), CallError> {
@@ -173,7 +180,7 @@ impl Call {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, CallError> {
-        let (turn, driver) = (LOG_READS.acquire().await, self.service.driver.clone());
+        let (turn, driver) = (self.service.log_reads.clone().acquire_owned().await, self.service.driver.clone());
         let done = tokio::task::spawn_blocking(move || (driver.time_read(work), turn)).await;
         done.map(|(outcome, _)| outcome).map_err(|error| Cause::Internal.with(error))
     }

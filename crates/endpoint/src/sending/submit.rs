@@ -41,7 +41,7 @@ const SEARCH_GAP: Duration = Duration::from_millis(10);
 /// Sending puts a lookup off for no longer. A standby may follow the first producer at a distance for ever.
 const LOOKUP_DELAY_MAX: Duration = Duration::from_secs(2);
 /// Steps under way at once, so that a crowd of restarted producers leaves the disk to the stream.
-static LOOKUPS: Semaphore = Semaphore::const_new(2);
+const LOOKUPS_MAX: usize = 2;
 /// Before each try to correct a refusal that had no exact number. Most calls ask again sooner, and then need none.
 const CORRECTION_GAP: Duration = Duration::from_secs(2);
 
@@ -50,11 +50,13 @@ pub struct Service {
     pub driver: Arc<Driver<Sending>>,
     pub store: Store,
     pub intake: Arc<IntakeSwitch>,
+    /// Each stream has its own, since its disk may hang.
+    lookups: Arc<Semaphore>,
 }
 
 impl Service {
     pub fn new(driver: Arc<Driver<Sending>>, store: Store, intake: Arc<IntakeSwitch>) -> Service {
-        Service { driver, store, intake }
+        Service { driver, store, intake, lookups: Semaphore::new(LOOKUPS_MAX).into() }
     }
 }
 
@@ -126,6 +128,7 @@ pub struct Call {
     driver: Arc<Driver<Sending>>,
     store: Store,
     intake: Arc<IntakeSwitch>,
+    lookups: Arc<Semaphore>,
     term: Term,
     term_end: Option<BoxFuture<'static, CallError>>,
     /// A request that waits for the group to confirm the lead.
@@ -216,7 +219,7 @@ impl Stream for Call {
 
 impl Call {
     pub fn open(
-        Service { driver, store, intake }: Service,
+        Service { driver, store, intake, lookups }: Service,
         (rights, allowance): (Rights, Allowance),
         requests: BoxStream<'static, Result<Request, CallError>>,
     ) -> Result<Call, CallError> {
@@ -228,6 +231,7 @@ impl Call {
             driver,
             store,
             intake,
+            lookups,
             rights,
             allowance,
             requests: Some(requests),
@@ -407,7 +411,7 @@ impl Call {
     fn poll_lookup(&mut self, context: &mut Context) -> Poll<Result<(), CallError>> {
         ready!(self.lookup_gap.get_or_insert_with(|| Box::pin(sleep(LOOKUP_GAP))).as_mut().poll(context));
         self.lookup_gap = None;
-        let Ok(_turn) = LOOKUPS.try_acquire() else { return Poll::Ready(Ok(())) };
+        let Ok(_turn) = self.lookups.clone().try_acquire_owned() else { return Poll::Ready(Ok(())) };
         if let Some((lookup, held)) = self.lookup.as_mut().zip(self.held.take()) {
             let has_got_further = read_log(&self.driver, || lookup.look_up(&self.store))?;
             match self.submit(held.first_seq, &held.payloads)? {
@@ -455,7 +459,7 @@ impl Call {
             None
         });
         if compared.map_err(end_of_call)?.is_pending()
-            && let Ok(_turn) = LOOKUPS.try_acquire()
+            && let Ok(_turn) = self.lookups.clone().try_acquire_owned()
         {
             read_log(&self.driver, || lookup.look_up(&self.store))?;
         }
@@ -496,7 +500,7 @@ impl Call {
             if let Some((gap, locator)) = self.search_gap.as_mut().zip(self.locator.as_mut()) {
                 ready!(gap.as_mut().poll(context));
                 self.search_gap = None;
-                if let Ok(_turn) = LOOKUPS.try_acquire() {
+                if let Ok(_turn) = self.lookups.clone().try_acquire_owned() {
                     read_log(&self.driver, || locator.look_up(&self.store))?;
                     self.locator_room = self.allowance.hold(locator.bytes())?;
                 }

@@ -51,6 +51,10 @@ pub struct Budget {
     pub submits: Quota,
     pub reads: Quota,
     pub reflections: Quota,
+    /// The same once more, with the site's streams as the holders. So none of them can take all of one kind.
+    streams_bulk: Quota,
+    streams_submits: Quota,
+    streams_reads: Quota,
 }
 
 /// The budget, as one connection may draw on it. Each request has this among its extensions.
@@ -60,6 +64,8 @@ pub struct Allowance {
     pub holder: Holder,
     /// The sum of its [`Parked`], by which its window is widened.
     pub parked_bytes: watch::Sender<usize>,
+    /// That the call is for, once that is known, if the site has several.
+    pub stream: Option<Holder>,
 }
 
 /// Pays for a buffer that grows.
@@ -77,7 +83,20 @@ impl Default for Budget {
             [SEATS_BYTES, WINDOWS_BYTES, BULK_BYTES, PARKED_BYTES, SUBMITS_MAX, READS_MAX, REFLECTIONS_MAX]
                 .map(Quota::new);
         let kafka_requests = Quota::new(KAFKA_REQUESTS_BYTES);
-        Budget { seats, kafka_requests, windows, bulk, parked, submits, reads, reflections }
+        let [streams_bulk, streams_submits, streams_reads] = [BULK_BYTES, SUBMITS_MAX, READS_MAX].map(Quota::new);
+        Budget {
+            seats,
+            kafka_requests,
+            windows,
+            bulk,
+            parked,
+            submits,
+            reads,
+            reflections,
+            streams_bulk,
+            streams_submits,
+            streams_reads,
+        }
     }
 }
 
@@ -95,6 +114,23 @@ impl Budget {
 }
 
 impl Allowance {
+    pub fn new(budget: Arc<Budget>, holder: Holder) -> Allowance {
+        Allowance { budget, holder, parked_bytes: Default::default(), stream: None }
+    }
+
+    pub fn in_stream(self, name: Option<&str>) -> Allowance {
+        Allowance { stream: name.map(|name| Holder::Entitled(name.into())), ..self }
+    }
+
+    /// Its stream's seat, beside the one that the call has had to take before that was known.
+    pub fn submit_seat(&self) -> Result<Option<Lease>, CallError> {
+        self.for_stream(&self.budget.streams_submits, 1)
+    }
+
+    pub fn read_seat(&self) -> Result<Option<Lease>, CallError> {
+        self.for_stream(&self.budget.streams_reads, 1)
+    }
+
     pub fn connection(&self, tls_bytes: usize) -> Option<Lease> {
         let mut seat = Some(self.rent().0).filter(|_| self.budget.seats.free() > SPARE_BYTES)?;
         seat.resize_leaving(CONNECTION_BYTES + tls_bytes, OWN_SPARE_BYTES).map(|()| seat)
@@ -119,7 +155,8 @@ impl Allowance {
     }
 
     pub fn bulk(&self, bytes: usize) -> Result<Lease, CallError> {
-        self.budget.bulk.take(&self.holder, bytes).ok_or_else(busy)
+        let share = self.for_stream(&self.budget.streams_bulk, bytes)?;
+        Ok(self.budget.bulk.take(&self.holder, bytes).ok_or_else(busy)?.with(share))
     }
 
     /// For a request that is kept after it has come in.
@@ -131,6 +168,11 @@ impl Allowance {
         let lease = self.budget.parked.take(&self.holder, bytes).ok_or_else(busy)?;
         self.parked_bytes.send_modify(|sum| *sum += bytes);
         Ok(Parked { lease, sum: self.parked_bytes.clone() })
+    }
+
+    fn for_stream(&self, quota: &Quota, amount: usize) -> Result<Option<Lease>, CallError> {
+        let busy = || Cause::Unavailable.with("other calls hold all that this stream's clients may use");
+        self.stream.as_ref().map(|stream| quota.take(stream, amount).ok_or_else(busy)).transpose()
     }
 }
 
@@ -163,7 +205,7 @@ mod tests {
 
     #[test]
     fn kafkas_clients_and_the_others_share_one_budget() {
-        let allowance = Allowance { budget: Arc::default(), holder: Holder::Anybody, parked_bytes: Default::default() };
+        let allowance = Allowance::new(Arc::default(), Holder::Anybody);
         let kafkas = allowance.budget.for_kafka(&Holder::Anybody, scree_kafka::MEMORY_BYTES_MAX, 0).unwrap();
         let calls = Vec::from_iter(std::iter::from_fn(|| allowance.call()));
         let window_bytes = scree_stream::Settings::default().window_bytes as usize;
@@ -180,12 +222,23 @@ mod tests {
 
     #[test]
     fn a_crowd_of_calls_leaves_room_for_kafkas_clients_that_are_served_already() {
-        let allowance = Allowance { budget: Arc::default(), holder: Holder::Anybody, parked_bytes: Default::default() };
+        let allowance = Allowance::new(Arc::default(), Holder::Anybody);
         let _connections = Vec::from_iter(std::iter::from_fn(|| allowance.connection(0)));
         let has_room = || allowance.budget.for_kafka_request(&Holder::Anybody, SHORT_REQUEST_BYTES_MAX).is_some();
         assert!(has_room(), "connections alone have taken all");
         let _calls = Vec::from_iter(std::iter::from_fn(|| allowance.call()).take(SUBMITS_MAX));
         assert!(has_room(), "no room for a short request");
+    }
+
+    #[test]
+    fn no_streams_clients_can_take_all_seats_or_all_room_for_long_requests() {
+        let site = Allowance::new(Arc::default(), Holder::Anybody);
+        let [greedy, main] = ["history", "main"].map(|name| site.clone().in_stream(Some(name)));
+        let kinds = [Allowance::submit_seat, Allowance::read_seat, |it: &Allowance| it.hold(1 << 20)];
+        for (take, total) in kinds.into_iter().zip([SUBMITS_MAX, READS_MAX, BULK_BYTES >> 20]) {
+            let leases = Vec::from_iter(std::iter::from_fn(|| take(&greedy).ok()).take(total));
+            assert!(leases.len() == total * 3 / 4 && take(&main).is_ok());
+        }
     }
 
     /// Known issue (`journal/bugs/budgets-add-up-to-over-2-gb.md`).

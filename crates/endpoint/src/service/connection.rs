@@ -128,8 +128,8 @@ mod tests {
         far.write_all(&sent).await.unwrap();
 
         let client = Client::in_memory(near, ([127, 0, 0, 1], 1).into(), Rights::All, holder.clone());
-        let (pace, (budget, parked_bytes)) = (Paces::default().of(&holder), Default::default());
-        let serving = serve(client, Routes::default(), Allowance { budget, holder, parked_bytes }, pace);
+        let pace = Paces::default().of(&holder);
+        let serving = serve(client, Routes::default(), Allowance::new(Default::default(), holder), pace);
         let mut serving = std::pin::pin!(serving);
         assert!(serving.as_mut().now_or_never().is_none());
         far.write(&sent).await.unwrap()

@@ -49,8 +49,7 @@ pub async fn grpc(mut clients: GuardedListener, api: Routes, budget: Arc<Budget>
     let (api, mut paces) = (api.prepare(), Paces::default());
     loop {
         let client = clients.next().await;
-        let allowance =
-            Allowance { budget: budget.clone(), holder: client.holder.clone(), parked_bytes: Default::default() };
+        let allowance = Allowance::new(budget.clone(), client.holder.clone());
         let pace = paces.of(&client.holder);
         client.thread.clone().spawn(connection::serve(client, api.clone(), allowance, pace));
     }

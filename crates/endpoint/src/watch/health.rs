@@ -43,7 +43,7 @@ impl<R: Role> Service<R> {
     fn test_for(&self, request: Request<HealthCheckRequest>) -> Result<fn(&Watch<R>) -> ServingStatus, Status> {
         match request.get_ref().service.as_str() {
             LEADER_SERVICE => Ok(Watch::claim),
-            name if ["", self.0.grpc_service()].contains(&name) => {
+            name if name.is_empty() || self.0.grpc_services.contains(&name) => {
                 Ok(|watch| serving_if(watch.is_live() && watch.lead.borrow().is_running))
             }
             _ => Err(Status::not_found("service not registered")),

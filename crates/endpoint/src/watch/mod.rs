@@ -85,6 +85,8 @@ pub struct Watch<R> {
     exclusions: Exclusions,
     probe: Probe,
     has_fast_router: bool,
+    /// Those that a client has any use for at this site.
+    grpc_services: &'static [&'static str],
     readers: BTreeSet<String>,
     census: tokio::sync::Mutex<Census>,
     kafka: Option<scree_node::KafkaConfig>,
@@ -171,6 +173,11 @@ impl<R: Role> Watch<R> {
             exclusions,
             probe: Probe::start(log, endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
+            grpc_services: match config.node.end() {
+                _ if !endpoint.streams.is_empty() => &[sender_server::SERVICE_NAME, receiver_server::SERVICE_NAME],
+                NodeId::SENDER => &[sender_server::SERVICE_NAME],
+                _ => &[receiver_server::SERVICE_NAME],
+            },
             census: Census::new(reloader.clone()).into(),
             reloader,
             samples,
@@ -180,11 +187,11 @@ impl<R: Role> Watch<R> {
     /// Adds health, and reflection in both the versions that clients ask for.
     pub fn add_grpc_services(self: &Arc<Self>, api: Routes) -> Result<Routes> {
         let reflection = || {
-            tonic_reflection::server::Builder::configure()
+            let builder = tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
                 .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
-                .with_service_name(self.grpc_service())
-                .with_service_name(tonic_health::pb::health_server::SERVICE_NAME)
+                .with_service_name(tonic_health::pb::health_server::SERVICE_NAME);
+            self.grpc_services.iter().fold(builder, |builder, &name| builder.with_service_name(name))
         };
         let health = HealthServer::new(health::Service(self.clone()));
         Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
@@ -278,6 +285,7 @@ impl<R: Role> Watch<R> {
             charter_serial: self.papers.charter().edition.serial,
             first_expiry,
             streams: Default::default(),
+            main_health: None,
         };
         Status { summary, report }
     }
@@ -352,10 +360,6 @@ impl<R: Role> Watch<R> {
 
     fn leads(&self) -> bool {
         self.lead.borrow().term.is_some()
-    }
-
-    fn grpc_service(&self) -> &'static str {
-        if self.node.end() == NodeId::SENDER { sender_server::SERVICE_NAME } else { receiver_server::SERVICE_NAME }
     }
 
     fn samples(&self) -> MutexGuard<'_, Samples> {

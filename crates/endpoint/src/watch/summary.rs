@@ -48,6 +48,9 @@ pub struct Summary {
     /// Those beside `main`. Their findings are among the site's, and all else above is of `main`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub streams: BTreeMap<String, StreamSummary>,
+    /// Of `main` alone, if there are others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub main_health: Option<Health>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -33,6 +33,7 @@ mod salvage;
 mod scope;
 mod send;
 mod status;
+mod stream;
 mod tls;
 mod upkeep;
 mod values;
@@ -61,6 +62,8 @@ pub enum Command {
     Rekey(upkeep::Rekey),
     /// Change who belongs to the mesh, and sign that
     Member(member::Member),
+    /// Add a stream to a mesh, or sign its streams with a new root key
+    Stream(stream::Stream),
     /// Have the mesh carry signed changes to every node, and name those that lag
     Publish(publish::Publish),
     /// Hand over the lead of a group, or end its wait for a member
@@ -128,6 +131,7 @@ impl Command {
             Command::Keygen(keygen) => keygen.run(),
             Command::Rekey(rekey) => rekey.run(),
             Command::Member(member) => member.run(),
+            Command::Stream(stream) => stream.run(),
             Command::Publish(publish) => publish.run(),
             Command::Fleet(fleet) => fleet.run(),
             Command::Group(group) => group.run(),

@@ -107,7 +107,17 @@ fn a_relay_acts_on_its_orders_with_no_traffic_to_wake_it() {
 
 #[test]
 fn a_node_starts_on_the_disk_that_it_is_given() {
-    let mut rig = Rig::start();
+    change_disks(Rig::start());
+}
+
+#[test]
+fn so_does_each_of_its_streams() {
+    let mut topology = crate::rig::chain();
+    topology["streams"] = json!({"history": {"from": "sender"}});
+    change_disks(Rig::start_on(topology));
+}
+
+fn change_disks(mut rig: Rig) {
     rig.deliver(9);
     rig.inject(json!({"do": "snapshot", "nodes": ["receiver"]}));
     rig.deliver(10);

@@ -9,7 +9,7 @@ use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{ReadRequest, SubmitRequest, SubmitResponse};
 use scree_base::Topology;
 use scree_lab::injector::{Client, NodeReport};
-use scree_lab::{Mesh, Retention};
+use scree_lab::{Extras, Mesh, Retention};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::{self, Runtime};
@@ -28,6 +28,8 @@ pub struct Rig {
     mesh: Mesh,
     runtime: Runtime,
     submitted: u64,
+    /// That its producer and its reader use. Empty for `main`.
+    stream: String,
     dir: TempDir,
 }
 
@@ -59,7 +61,10 @@ impl Rig {
         Rig::start_on(chain())
     }
 
+    /// If it names a further stream, that is the one in use.
     pub fn start_on(topology: Value) -> Rig {
+        let extras: Extras = serde_json::from_value(topology.clone()).unwrap();
+        let stream = extras.streams.keys().next().cloned().unwrap_or_default();
         let (dir, topology) = (tempfile::tempdir().unwrap(), serde_json::from_value::<Topology>(topology).unwrap());
         let mesh = Mesh::start(
             Path::new(PROGRAM),
@@ -67,12 +72,12 @@ impl Rig {
             Default::default(),
             dir.path(),
             &Retention { window: 100_000, keep_bytes: None },
-            Default::default(),
+            extras,
             false,
         )
         .unwrap();
         let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let mut rig = Rig { injector: Client::new(&mesh.addresses.injector), mesh, runtime, submitted: 0, dir };
+        let mut rig = Rig { injector: Client::new(&mesh.addresses.injector), mesh, runtime, submitted: 0, stream, dir };
         rig.deliver(1);
         rig
     }
@@ -114,7 +119,13 @@ impl Rig {
     pub fn held_by_receiver(&self) -> usize {
         self.runtime.block_on(async {
             let channel = scree_api::connect(&self.mesh.addresses.receiver_api.to_string()).await.unwrap();
-            let request = ReadRequest { from_position: 1, allow_behind: true, stop_at_end: true, ..Default::default() };
+            let request = ReadRequest {
+                stream: self.stream.clone(),
+                from_position: 1,
+                allow_behind: true,
+                stop_at_end: true,
+                ..Default::default()
+            };
             let responses = ReceiverClient::new(channel).read(request).await.unwrap().into_inner();
             responses.fold(0, |count, response| count + response.unwrap().messages.len()).await
         })
@@ -133,7 +144,13 @@ impl Rig {
 
     fn ask(&self, first_seq: u64, count: usize) -> SubmitResponse {
         let payloads = vec![vec![7; MESSAGE_BYTES].into(); count];
-        let request = SubmitRequest { producer: "rig".into(), first_seq, payloads, ..Default::default() };
+        let request = SubmitRequest {
+            stream: self.stream.clone(),
+            producer: "rig".into(),
+            first_seq,
+            payloads,
+            ..Default::default()
+        };
         self.runtime.block_on(async {
             let channel = scree_api::connect(&self.mesh.addresses.sender_api.to_string()).await.unwrap();
             // The requests must end with the poll, or the call would stay open.

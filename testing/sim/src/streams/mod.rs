@@ -89,7 +89,10 @@ impl<P: Plan> Ends for Streams<P> {
                 root.sign(declaration).verify(&root.public().signing).expect("the root has just signed it")
             });
             let port = match declaration.as_ref().filter(|_| !self.streams.is_empty()) {
-                Some(declaration) => self.carrier.add(declaration.id, class).expect("the plan is sound"),
+                Some(declaration) => {
+                    let badge = scree_carrier::Badge { id: declaration.id, key: scree_carrier::StatusKey([7; 32]) };
+                    self.carrier.add(badge, class).expect("the plan is sound")
+                }
                 None => Port::MAIN,
             };
             let (window_messages, segment_bytes) = (self.window, SEGMENT_BYTES);

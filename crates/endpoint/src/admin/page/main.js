@@ -11,6 +11,7 @@ const HEALTH = { ok: "Healthy", warning: "Warning", critical: "Critical", unknow
 
 const $ = (selector) => document.querySelector(selector);
 const chosenRelay = () => new URLSearchParams(`relay=${location.hash.slice(1)}`).get("relay");
+const chosenStream = new URLSearchParams(location.search).get("stream") ?? "main";
 let latest = null;
 
 $("#find").addEventListener("submit", (event) => {
@@ -29,19 +30,24 @@ for (;;) await Promise.all([refresh(), new Promise((resolve) => setTimeout(resol
 async function refresh() {
   const chosen = chosenRelay();
   const paths = ["status", "history", "relays", "layout", ...(chosen ? [`relays/${encodeURIComponent(chosen)}`] : [])];
-  const [status, history, survey, layout, dossier] = await Promise.all(paths.map(get));
-  if (!status || !history) {
+  const own = chosenStream === "main" ? [] : ["status", "history"].map((it) => `streams/${encodeURIComponent(chosenStream)}/${it}`);
+  const [[site, mains, survey, layout, dossier], [status = site, history = mains]] = await Promise.all(
+    [paths, own].map((list) => Promise.all(list.map(get))),
+  );
+  if (!site || !mains) {
     const since = latest ? ` What is shown below is from ${clock(latest.status.last_second.unix_s)}.` : "";
     drawMembers({});
     return drawVerdict("unknown", [`The endpoint does not answer.${since}`]);
   }
   if (chosen !== chosenRelay()) return;
-  latest = { status, history, survey, layout, dossier, chosen };
-  drawVerdict(
-    status.health,
-    status.health === "ok" ? [allWell(status)] : status.findings.map((finding) => finding.words),
-  );
-  drawMembers(status);
+  drawVerdict(site.health, site.health === "ok" ? [allWell(status ?? site)] : site.findings.map((finding) => finding.words));
+  drawMembers(site);
+  drawStreams(site);
+  // A stream that is not open has no figures.
+  $("main").hidden = !status || !history;
+  if ($("main").hidden) return;
+  const { fleet, disjoint_paths } = site;
+  latest = { status: { ...status, fleet, disjoint_paths }, history, survey, layout, dossier, chosen };
   drawReaders(status);
   drawFigures(latest);
 }
@@ -76,6 +82,18 @@ function drawMembers({ node, group }) {
     item(state, name === node ? `${name} (this)` : name, state.replace("_", " ") + (lag ? `, ${count(lag)} behind` : ""));
   const margin = (left) => item(left ? "margin" : "", left || "None", "more may fail");
   update($("#members"), group ? [...group.members.map(member), margin(group.may_fail)] : []);
+}
+
+function drawStreams(site) {
+  const streams = Object.entries(site.streams ?? {});
+  const words = ({ state, window, saved_through: position, last_second: second }) =>
+    state
+      ? `${window ? "sent" : "received"} here, saved through ${count(position)}, ${count(second.saved_per_s)} a second`
+      : "not open";
+  const link = (name) => html("a", { href: `?stream=${name}`, "aria-current": name === chosenStream }, name);
+  const item = ([name, stream]) => html("li", { class: stream.health }, html("b", {}, link(name)), words(stream));
+  $("#streams").hidden = !streams.length;
+  update($("#streams ul"), streams.length ? [["main", { ...site, health: site.main_health }], ...streams].map(item) : []);
 }
 
 function drawReaders({ readers }) {

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use scree_node::folder;
+
 use super::{STREAMS, accept, leave_out, read, running, save};
 use crate::mesh::{Mesh, wait_until};
 
@@ -69,4 +71,106 @@ fn salvage_and_vouch_take_a_stream_and_name_those_that_they_leave() {
 
     assert!(note(&mesh, &format!("vouch 1 2 {at}")).contains("others: history, results"));
     mesh.fail(&format!("vouch 1 2 --stream history {at}"), "", "no unproven files");
+}
+
+#[test]
+fn a_stream_is_added_to_a_mesh_that_has_data_one_site_at_a_time() {
+    let mut mesh = Mesh::running();
+    save(&mesh, "sender", "main", 1);
+    mesh.succeed("stream add results --from receiver --class live", "");
+    mesh.fail("stream add results --from sender", "", "there is a stream results already");
+    mesh.fail("stream add ../up --from sender", "", "cannot name a further stream");
+    mesh.kill("sender");
+    mesh.start("sender");
+    save(&mesh, "sender", "main", 2);
+    assert_eq!(mesh.await_findings("receiver", &["streams_differ"]).0, 1);
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    save(&mesh, "receiver", "results", 1);
+    assert_eq!(read(&mesh, "sender", "results").unwrap(), ["results 1"]);
+    assert_eq!(read(&mesh, "receiver", "main").unwrap(), ["main 1", "main 2"]);
+    assert_eq!(["sender", "receiver"].map(|site| mesh.await_findings(site, &[]).0), [0, 0]);
+
+    (2..8).for_each(|number| drop(mesh.succeed(&format!("stream add s{number} --from sender"), "")));
+    mesh.fail("stream add ninth --from sender", "", "at most 8 streams");
+    assert!(!mesh.path("sender/data/stream-ninth").exists());
+}
+
+#[test]
+fn streams_go_on_under_a_new_root_key_once_it_has_signed_them() {
+    let (mut old, mut new) = (running(), Mesh::init());
+    for site in ["sender", "receiver"] {
+        old.kill(site);
+        fs::remove_dir_all(new.path(&format!("{site}/data"))).unwrap();
+        for folder in ["data", "config.anchor"].map(|name| format!("{site}/{name}")) {
+            fs::rename(old.path(&folder), new.path(&folder)).unwrap();
+        }
+    }
+    assert!(new.succeed("check --config sender/config.toml", "").contains("leaves out"));
+    new.succeed(&format!("stream adopt --config {}", old.path("receiver/config.toml").display()), "");
+    new.start_all();
+    for (name, from, to) in STREAMS {
+        fs::write(new.path("receipt"), save(&new, from, name, 2)).unwrap();
+        assert_eq!(
+            new.succeed(&format!("receipt verify --root-key root.pub --stream {name} receipt"), ""),
+            "position 2\n"
+        );
+        assert_eq!(read(&new, to, name).unwrap(), [1, 2].map(|seq| format!("{name} {seq}")));
+    }
+}
+
+#[test]
+fn every_stream_outlasts_the_rotation_of_an_endpoints_key() {
+    let mut mesh = running();
+    let at = mesh.at(&["sender"]);
+    fs::write(mesh.path("next.pub"), mesh.succeed("rekey --config receiver/config.toml", "")).unwrap();
+    mesh.succeed("member rekey receiver --key next.pub", "");
+    mesh.succeed(&format!("publish membership {at}"), "");
+    let next =
+        folder::list(&mesh.path("receiver")).unwrap().into_iter().find(|name| name.starts_with("next-")).unwrap();
+    mesh.succeed(&format!("install --config receiver/config.toml --key receiver/{next}"), "");
+    mesh.hang_up("receiver", "reloaded");
+    mesh.succeed("member retire receiver", "");
+    mesh.succeed(&format!("publish membership {at}"), "");
+    STREAMS.into_iter().for_each(|(name, from, _)| drop(save(&mesh, from, name, 2)));
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    STREAMS.into_iter().for_each(|(name, from, _)| drop(save(&mesh, from, name, 3)));
+}
+
+#[test]
+fn an_evacuation_moves_every_stream_and_a_spare_that_lacks_one_is_not_well() {
+    let mut mesh = running();
+    let mut config = mesh.config("sender");
+    let endpoint = config.endpoint.as_mut().unwrap();
+    for address in [&mut config.listen, &mut endpoint.api, &mut endpoint.admin] {
+        address.set_port(address.port() + 100);
+    }
+    [config.key, config.charter, endpoint.data] = ["node.key", "charter", "data"].map(Into::into);
+    let history = endpoint.streams.remove("history").unwrap();
+    let spare = "spare-sender";
+    fs::create_dir(mesh.path(spare)).unwrap();
+    fs::write(mesh.path("spare-sender/config.toml"), toml::to_string(&config).unwrap()).unwrap();
+
+    let at = mesh.at(&["sender"]);
+    assert!(mesh.succeed(&format!("drain {at}"), "").contains("through position 1, and in history through position 1"));
+    mesh.kill("sender");
+    mesh.succeed(&format!("member replace sender --key {} --address {}", mesh.make_key(spare), config.listen), "");
+    fs::copy(mesh.path("sender/charter"), mesh.path("spare-sender/charter")).unwrap();
+    mesh.start(spare);
+    mesh.succeed(&format!("publish membership --wait 60 {}", mesh.at(&["receiver"])), "");
+    assert_eq!(mesh.await_findings(spare, &["streams_differ"]).0, 1);
+
+    mesh.kill(spare);
+    mesh.configure(spare, |it| it.endpoint.as_mut().unwrap().streams.extend([("history".into(), history)]));
+    for (name, ..) in STREAMS {
+        mesh.succeed(&format!("reinstate --allow-plain-clients --stream {name} --config {spare}/config.toml"), "");
+    }
+    mesh.start(spare);
+    assert_eq!(mesh.await_findings(spare, &[]).0, 0);
+    for (name, from, to) in STREAMS {
+        let [from, to] = [from, to].map(|site| if site == "sender" { spare } else { site });
+        save(&mesh, from, name, 2);
+        assert_eq!(read(&mesh, to, name).unwrap(), [1, 2].map(|seq| format!("{name} {seq}")));
+    }
 }

@@ -4,8 +4,8 @@ use std::fs;
 
 use tonic::Code;
 
-use super::{init, message, read, running, save, submit};
-use crate::mesh::wait_until;
+use super::{accept, init, leave_out, message, read, running, save, submit};
+use crate::mesh::{Mesh, wait_until};
 
 #[test]
 fn a_stream_whose_folder_cannot_be_opened_holds_up_no_other_and_opens_once_it_can() {
@@ -76,4 +76,49 @@ fn a_stream_that_has_lost_its_anchor_stops_alone_and_is_reinstated_by_name() {
     mesh.start("sender");
     save(&mesh, "sender", "history", 2);
     assert_eq!(read(&mesh, "receiver", "history").unwrap(), ["history 1", "history 2"]);
+}
+
+/// `main` is to keep as much as the whole disk holds, so none of it is left for another stream.
+#[test]
+fn a_stream_stops_before_it_takes_the_room_that_main_needs_and_goes_on_once_there_is_more() {
+    let mut mesh = init();
+    let volume = rustix::fs::statvfs(mesh.path(".")).unwrap();
+    let keep = |mesh: &Mesh, keep_bytes| {
+        mesh.configure("sender", |config| {
+            let endpoint = config.endpoint.as_mut().unwrap();
+            endpoint.stream.keep_bytes = keep_bytes;
+            endpoint.streams.get_mut("history").unwrap().stream.segment_bytes = 1 << 10;
+        });
+    };
+    keep(&mesh, Some(volume.f_blocks * volume.f_frsize));
+    mesh.start_all();
+    let mut seq = 1;
+    wait_until("history is refused", || {
+        seq += u64::from(accept(&mesh, "history", seq));
+        mesh.status("sender")["streams"]["history"]["state"] == "storage_failed"
+    });
+    assert!(mesh.status("sender")["findings"].to_string().contains("kept for the site's other streams"));
+    (1..4).for_each(|seq| drop(save(&mesh, "sender", "main", seq)));
+
+    mesh.kill("sender");
+    keep(&mesh, None);
+    mesh.start("sender");
+    save(&mesh, "sender", "history", seq);
+    assert_eq!(
+        read(&mesh, "receiver", "history").unwrap(),
+        Vec::from_iter((1..=seq).map(|it| format!("history {it}")))
+    );
+}
+
+#[test]
+fn a_full_window_holds_up_no_other_stream() {
+    let mut mesh = init();
+    mesh.configure("sender", |it| {
+        it.endpoint.as_mut().unwrap().streams.get_mut("history").unwrap().stream.window_messages = 2
+    });
+    mesh.start_all();
+    save(&mesh, "sender", "history", 1);
+    leave_out(&mut mesh, "receiver", "history");
+    assert_eq!([2, 3, 4].map(|seq| accept(&mesh, "history", seq)), [true, true, false]);
+    (1..5).for_each(|seq| drop(save(&mesh, "sender", "main", seq)));
 }

@@ -15,8 +15,8 @@
   changed_when: true
   when: not scree_is_relay
 
-- name: Copy the beginning of the stream
-  ansible.builtin.copy: {src: "{{ scree_source }}/data/", dest: "{{ scree_chosen_data }}/", owner: scree, mode: "600", force: false}
+- name: Copy the beginning of each stream
+  ansible.builtin.copy: {src: "{{ scree_source }}/data/", dest: "{{ scree_chosen_data }}/", owner: scree, mode: "600", directory_mode: "700", force: false}
   when: (scree_source ~ '/data') is directory
 
 # It marks the node as enrolled, and so is not put in place unless all else is right.
