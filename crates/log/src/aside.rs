@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use crate::record::{self, Scanner};
 use crate::segment::{Segment, SegmentId, salt_of_unsealed_name};
-use crate::{Cut, Disk, Log, Offcut, Record, Span, Tag, is_damage, or_if_gone, replace};
+use crate::{Cut, Disk, Log, Offcut, Record, Span, Spans, Tag, is_damage, or_if_gone, replace, salvage};
 
 /// A file with records, as its name describes it. It need not be part of any log.
 pub struct LooseFile {
@@ -15,6 +15,15 @@ pub struct LooseFile {
     pub span: Option<Span>,
 }
 
+pub struct LooseRecords {
+    /// In order.
+    pub intact: Vec<Record>,
+    /// What the file must have had, by its name or else by what its entries say was synced.
+    pub due: Span,
+    /// Something unreadable follows the last record of a file that was being written. It is torn, or has rotted.
+    pub has_scraps: bool,
+}
+
 impl LooseFile {
     pub fn from_name(name: &str) -> Option<LooseFile> {
         let segment = Segment::from_sealed_name(name).or_else(|| Some(Offcut::from_name(name)?.segment));
@@ -22,14 +31,24 @@ impl LooseFile {
         Some(LooseFile { name: name.to_owned(), salt, span: segment.map(|it| it.span()) })
     }
 
-    /// Gives its intact records in order.
-    pub fn read(&self, disk: &dyn Disk) -> io::Result<Vec<Record>> {
+    pub fn read(&self, disk: &dyn Disk) -> io::Result<LooseRecords> {
         let file = disk.open_to_read(&self.name)?;
-        let (end, mut scanner, mut records) = (file.size()?, Scanner::new(file, self.salt), Vec::new());
+        let (end, mut scanner) = (file.size()?, Scanner::new(disk.open_to_read(&self.name)?, self.salt));
+        let (mut intact, mut known, mut offset, mut gaps) = (Vec::new(), Spans::default(), 0, Vec::new());
         while let Some(entry) = scanner.next(end)? {
-            records.extend(Some(entry.record).filter(|it| is_within(it, self.span)));
+            gaps.push(std::mem::replace(&mut offset, entry.end())..entry.offset);
+            known.insert(Span::new(entry.synced_through.max(1), entry.synced_through));
+            if is_within(&entry.record, self.span) {
+                known.insert(entry.record.span);
+                gaps.clear();
+                intact.push(entry.record);
+            }
         }
-        Ok(records)
+        let mut has_scraps = false;
+        for gap in gaps.into_iter().chain(std::iter::once(offset..end)).filter(|_| self.span.is_none()) {
+            has_scraps |= !salvage::is_blank(&*file, gap)?;
+        }
+        Ok(LooseRecords { intact, due: self.span.or(known.hull()).unwrap_or(Span::new(1, 0)), has_scraps })
     }
 }
 

@@ -39,7 +39,7 @@ mod versions;
 
 pub use appender::{Appender, is_undone};
 pub use archive::{Archive, Archived};
-pub use aside::LooseFile;
+pub use aside::{LooseFile, LooseRecords};
 pub use cursor::{Cursor, Sought};
 pub use disk::{Disk, File};
 pub use files::Files;

@@ -2,6 +2,7 @@
 //! deals with rot deals with them too.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 
 use rustix::io::Errno;
 
@@ -72,6 +73,17 @@ pub(crate) fn is_bad(disk: &dyn Disk, name: &str) -> io::Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// Whether that part reads as zeros.
+pub(crate) fn is_blank(file: &dyn File, Range { start, end }: Range<u64>) -> io::Result<bool> {
+    for offset in (start..end).step_by(COPY_BYTES) {
+        let mut buffer = vec![0; COPY_BYTES.min((end - offset) as usize)];
+        if read(file, offset, &mut buffer)?.bad_until.is_some() || buffer.iter().any(|&byte| byte != 0) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Writes and syncs. If the file is damaged there, `renew` puts another in its place first.

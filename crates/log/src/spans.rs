@@ -89,6 +89,11 @@ impl Spans {
         self.0.iter().map(Span::from)
     }
 
+    /// From the first position to the last.
+    pub fn hull(&self) -> Option<Span> {
+        Some(Span::new(self.iter().next()?.first, self.iter().next_back()?.last))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -77,6 +77,9 @@ impl Salvage {
         for (name, lacked) in &leftovers.damage {
             say(&format!("warning: {name} is damaged at positions {}", lacked.iter().join(", ")));
         }
+        for name in leftovers.doubtful_ends() {
+            say(&format!("warning: the last write to {name} is torn or damaged; only the anchor shows which"));
+        }
         let mut salvage = salvage::Salvage::of(&mut leftovers);
         self.choose(&mut salvage.strands)?;
         if !self.submit {
@@ -89,8 +92,8 @@ impl Salvage {
         let refused = salvage.strands.iter().filter(|it| it.is_chosen && !it.is_settled()).count();
         ensure!(refused == 0, "{refused} of these cannot go in under their own numbers; --json shows the messages");
         ensure!(
-            leftovers.damage.is_empty(),
-            "what could be read is saved, but the damaged positions may have had more"
+            leftovers.damage.is_empty() && leftovers.doubtful_ends().is_empty(),
+            "what could be read is saved, but the damaged parts may have had more"
         );
         let Some(set_aside) = set_aside else { return Ok(()) };
         if salvage.strands.iter().all(Strand::is_settled) {

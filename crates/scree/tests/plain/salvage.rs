@@ -90,7 +90,8 @@ fn a_replaced_senders_messages_get_in_as_they_were_unless_they_were_resent_or_th
 #[test]
 fn a_message_that_has_rotted_is_not_passed_over_in_silence_and_gets_in_from_the_anchor() {
     let words = ["open breaker 1", "open breaker 2", "open breaker 3"];
-    for rotten in 0..2 {
+    // The last run of rot also takes the entry which says that its batch was synced.
+    for (rotten, rotten_bytes) in [(0, 1), (1, 1), (2, 1), (2, 200)] {
         let mut mesh = Mesh::running();
         mesh.succeed("send", "first\n");
         FIRST_RELAYS.into_iter().for_each(|relay| mesh.kill(relay));
@@ -102,12 +103,16 @@ fn a_message_that_has_rotted_is_not_passed_over_in_silence_and_gets_in_from_the_
         for path in fs::read_dir(mesh.path("old/data")).unwrap().map(|it| it.unwrap().path()) {
             let mut bytes = fs::read(&path).unwrap();
             if let Some(offset) = bytes.windows(words[rotten].len()).position(|it| it == words[rotten].as_bytes()) {
-                bytes[offset] ^= 1;
+                bytes[offset..].iter_mut().take(rotten_bytes).for_each(|byte| *byte ^= 1);
                 fs::write(path, bytes).unwrap();
             }
         }
         let at = mesh.at(&["sender"]);
-        mesh.fail(&format!("salvage old/data --submit {at}"), "", &format!("is damaged at positions {}", rotten + 2));
+        let complaint = match rotten_bytes {
+            1 => format!("is damaged at positions {}", rotten + 2),
+            _ => "is torn or damaged".to_owned(),
+        };
+        mesh.fail(&format!("salvage old/data --submit {at}"), "", &complaint);
         mesh.succeed(&format!("salvage old/config.anchor --submit {at}"), "");
         assert_eq!(mesh.succeed("read --from 5", ""), format!("{}\n", words[rotten]));
     }

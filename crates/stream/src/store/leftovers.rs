@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use scree_log::{Disk, LooseFile, Record, Ring, Span, Spans};
+use scree_log::{Disk, LooseFile, LooseRecords, Record, Ring, Span, Spans};
 
 use super::anchor::Anchor;
 use super::kept::Kept;
@@ -27,6 +27,10 @@ pub struct Leftovers {
     pub streams: Vec<StreamId>,
     /// Each file or log that lacks positions which it must have had, with those.
     pub damage: Vec<(String, Spans)>,
+    /// Files whose last write is torn or has rotted.
+    scraps: Vec<String>,
+    /// An anchor has said how far its log was synced.
+    is_end_known: bool,
 }
 
 impl Leftovers {
@@ -39,7 +43,7 @@ impl Leftovers {
             let span = self.add_after(&*disk, name, saved_through.filter(|_| !is_cut).unwrap_or(0))?;
             span.filter(|_| !is_cut).into_iter().for_each(|span| logged.insert(span));
         }
-        if let Some(whole) = hull(&logged) {
+        if let Some(whole) = logged.hull() {
             let first = saved_through.map_or(whole.first, |saved| saved + 1);
             self.note_damage("the log", &logged, Span::new(first, whole.last));
         }
@@ -63,6 +67,11 @@ impl Leftovers {
         Ok(checkpoint.map(|it| it.mark.position))
     }
 
+    /// The files that end in something unreadable, unless an anchor shows whether that was accepted.
+    pub fn doubtful_ends(&self) -> &[String] {
+        if self.is_end_known { &[] } else { &self.scraps }
+    }
+
     /// In the order of their positions. They may be of several histories.
     pub(crate) fn unsaved(&mut self) -> impl Iterator<Item = &Batch> {
         while let Some(mark) = self.saved.pop() {
@@ -77,9 +86,13 @@ impl Leftovers {
         if file.span.is_some_and(|span| span.last <= position) {
             return Ok(file.span);
         }
-        let batches = parse(file.read(disk)?);
+        let LooseRecords { intact, due: span, has_scraps } = file.read(disk)?;
+        let batches = parse(intact);
         let intact: Spans = batches.iter().map(Batch::span).collect();
-        let span = file.span.or(hull(&intact)).unwrap_or(Span::new(1, 0));
+        // A file that lacks its last positions is reported as damaged.
+        if has_scraps && (span.is_empty() || intact.around(span.last).is_some()) {
+            self.scraps.push(name.to_owned());
+        }
         self.note_damage(name, &intact, Span::new(span.first.max(position + 1), span.last));
         self.add(batches.into_iter().filter(|batch| batch.end.position > position));
         Ok(Some(span))
@@ -100,6 +113,7 @@ impl Leftovers {
         let found = parse(Ring::open(anchor, last, 0)?.1.records);
         let noted = reach.ring().map_or_else(|| Noted::salvage(&found), |marks| Noted::find(marks, &found, &[]));
         if let Some(marks) = reach.ring() {
+            self.is_end_known = true;
             let intact: Spans = noted.batches.iter().map(Batch::span).collect();
             self.note_damage(Ring::NAME, &intact, Span::new(marks.base.position + 1, marks.synced.position));
         }
@@ -119,10 +133,6 @@ pub fn stored_checkpoint(disk: Arc<dyn Disk>) -> io::Result<Option<Checkpoint>> 
         Some(snapshot) => checkpoint_in(&snapshot),
         None => Ok(Kept::open(disk, "checkpoint")?.into_value()),
     }
-}
-
-fn hull(spans: &Spans) -> Option<Span> {
-    Some(Span::new(spans.iter().next()?.first, spans.iter().next_back()?.last))
 }
 
 fn parse(records: Vec<Record>) -> Vec<Batch> {
