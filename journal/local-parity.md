@@ -58,6 +58,11 @@ Zeroing the scanner's buffer takes 6%, and was left alone. The device gets 33 MB
 - With parity on, 24 stories of the simulator failed, since a file of 2 KB has a whole copy. They [run without it](changed-tests/storage.md), hence the setting.
 - The encoder took its memory by the length in the file's name. It now demands that the file has that length.
 
+## Read errors in the parity
+
+Rot was called lost while its parity gave read errors. Worse, the keeper could then take that parity for bad, and replace it by one of the damaged file. The mender now tells its scanner how far
+read errors have kept it from mending, so both see "unreadable". Returning the error itself was rejected, since it would hide the intact records of the same block.
+
 ## What is left
 
 A whole file, three bad blocks in one column, or rot in the open file is still lost together with every other copy. An upgraded log of 24 TB takes a week to get its parity, and the status

@@ -232,12 +232,12 @@ impl Cursor {
         let mut intact_until = scanner.offset();
         loop {
             let entry = scanner.next(segment.bytes)?;
-            self.has_read_errors |= scanner.bad_until > 0;
+            self.has_read_errors |= scanner.blind_until() > 0;
             match entry.as_ref().map(|entry| entry.record.span) {
                 Some(span) if span.is_empty() => {}
                 Some(span) if span.last < self.position => intact_until = scanner.offset(),
                 _ => {
-                    self.was_scan_blind = scanner.bad_until > intact_until;
+                    self.was_scan_blind = scanner.blind_until() > intact_until;
                     return Ok(entry);
                 }
             }

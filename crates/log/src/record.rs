@@ -1,6 +1,8 @@
 //! What a segment file is made of, and how to find it again among damage.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, BufMut, Bytes};
 
@@ -138,9 +140,13 @@ pub(crate) struct Scanner {
     /// Where the next entry begins, unless there is damage.
     expected: u64,
     fallback: Option<Fallback>,
+    /// The fallback's, once that is in use.
+    unmended_until: Option<UnmendedUntil>,
 }
 
-type Fallback = Box<dyn FnOnce() -> io::Result<Option<Box<dyn File>>> + Send + Sync>;
+/// A fallback raises it to the end of any damage that read errors have kept it from mending.
+pub(crate) type UnmendedUntil = Arc<AtomicU64>;
+type Fallback = Box<dyn FnOnce(UnmendedUntil) -> io::Result<Option<Box<dyn File>>> + Send + Sync>;
 
 impl Scanner {
     pub fn new(file: Box<dyn File>, salt: u64) -> Scanner {
@@ -153,6 +159,7 @@ impl Scanner {
             damaged_until: 0,
             expected: 0,
             fallback: None,
+            unmended_until: None,
         }
     }
 
@@ -161,7 +168,10 @@ impl Scanner {
     }
 
     /// The first time that it would step over something, it goes on in the file that `open` gives, if there is one.
-    pub fn or_else(self, open: impl FnOnce() -> io::Result<Option<Box<dyn File>>> + Send + Sync + 'static) -> Scanner {
+    pub fn or_else(
+        self,
+        open: impl FnOnce(UnmendedUntil) -> io::Result<Option<Box<dyn File>>> + Send + Sync + 'static,
+    ) -> Scanner {
         Scanner { fallback: Some(Box::new(open)), ..self }
     }
 
@@ -169,14 +179,22 @@ impl Scanner {
         self.offset
     }
 
+    /// The end of the last part in which a read error may have cost an entry, or 0.
+    pub fn blind_until(&self) -> u64 {
+        self.bad_until.max(self.unmended_until.as_ref().map_or(0, |until| until.load(Relaxed)))
+    }
+
     /// Looks at nothing from offset `end` on, since a writer may be busy there.
     pub fn next(&mut self, end: u64) -> io::Result<Option<Entry>> {
         let mut entry = self.next_intact(end)?;
         if entry.as_ref().map_or(end, |entry| entry.offset) > self.expected
             && let Some(open) = self.fallback.take()
-            && let Some(file) = open()?
+            && let Some(file) = open(self.unmended_until.insert(Arc::default()).clone())?
         {
-            *self = Scanner::new(file, self.salt).at(self.expected);
+            *self = Scanner {
+                unmended_until: self.unmended_until.take(),
+                ..Scanner::new(file, self.salt).at(self.expected)
+            };
             entry = self.next_intact(end)?;
         }
         self.expected = entry.as_ref().map_or(self.expected, Entry::end);

@@ -128,6 +128,26 @@ fn more_damage_than_that_costs_only_its_own_records_and_a_read_error_may_yet_pas
     assert!(rig.content(&name) == whole);
 }
 
+#[test]
+fn rot_is_not_called_lost_while_its_parity_has_read_errors() {
+    for is_table in [false, true] {
+        let mut rig = Rig::with_parity(100);
+        let (name, parity) = (rig.names(".log").remove(0), rig.names(".parity").remove(0));
+        let (whole, parity_bytes) = (rig.content(&name), rig.content(&parity).len() as u64);
+        rig.rot(&name, 3 * PAGE, PAGE);
+        let bad = if is_table { parity_bytes - 1..parity_bytes } else { 0..parity_bytes / PAGE * PAGE };
+        bad.step_by(PAGE as usize).for_each(|offset| rig.disk.spoil_sector(&parity, offset));
+        assert!(!rig.unreadable().is_empty());
+        assert_eq!(rig.log.unreadable(), rig.log.damaged());
+        rig.step(MANY_STEPS);
+        rig.disk.heal_sectors();
+        rig.log.retry_damage(Span::new(1, 100)).unwrap();
+        assert_eq!(rig.unreadable(), []);
+        rig.step(MANY_STEPS);
+        assert!(rig.content(&name) == whole);
+    }
+}
+
 /// Parity of the rotten bytes would bring them back, once the file has been restored and rots elsewhere.
 #[test]
 fn parity_is_made_only_of_intact_records() {

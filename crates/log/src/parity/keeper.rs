@@ -6,7 +6,7 @@ use std::ops::Bound::{self, Excluded, Unbounded};
 
 use super::code::{Encoder, Shape, Table};
 use super::mended::Mended;
-use crate::record::Scanner;
+use crate::record::{Scanner, UnmendedUntil};
 use crate::segment::{DRAFT, Segment, SegmentId};
 use crate::{File, Log, Spans, is_damage, is_full};
 
@@ -178,7 +178,7 @@ impl ParityKeeper {
     fn begin(&self, segment: &Segment) -> io::Result<Job> {
         let (disk, name) = (self.log.disk(), segment.sealed_name());
         if self.log.index().is_flawed(segment.id) && self.has_room(ROOM_NEEDED, segment.bytes) {
-            let source = Mended::open(&self.log, segment)?.ok_or(ErrorKind::NotFound)?.into();
+            let source = Mended::open(&self.log, segment, UnmendedUntil::default())?.ok_or(ErrorKind::NotFound)?.into();
             return Ok(Job::Rewrite { source, draft: self.new_draft()?, offset: 0 });
         }
         let file = if self.is_own(segment) { disk.open_to_read(&name) } else { disk.open_uncached(&name) }?;
@@ -192,7 +192,7 @@ impl ParityKeeper {
     fn finish(&self, segment: &Segment, job: Job) -> io::Result<()> {
         let outcome = match job {
             // What the old parity covers would be given up.
-            Job::Encode(scanner, _) if scanner.bad_until > 0 && segment.has_parity => {
+            Job::Encode(scanner, _) if scanner.blind_until() > 0 && segment.has_parity => {
                 Err(ErrorKind::InvalidData.into())
             }
             Job::Encode(_, encoder) => self.store_parity(segment, encoder),

@@ -3,14 +3,15 @@
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::io::{self, ErrorKind};
 use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
 
 use scree_base::reed_solomon::{Numbered, rebuild};
 
 use super::code::{Shape, Table};
 use crate::lock::lock;
-use crate::record::Scanner;
+use crate::record::{Scanner, UnmendedUntil};
 use crate::segment::{Segment, SegmentId};
-use crate::{File, Log, is_damage, salvage};
+use crate::{File, Log, is_damage, or_if_gone, salvage};
 
 /// Blocks by their numbers.
 type Blocks = Vec<(usize, Vec<u8>)>;
@@ -23,35 +24,47 @@ pub struct Mended {
     file: Box<dyn File>,
     parity: Box<dyn File>,
     table: Table,
-    /// Of each column that has been tried. It has none if too many are bad.
-    rebuilt: Mutex<BTreeMap<usize, Blocks>>,
+    /// Each column that has been tried.
+    rebuilt: Mutex<BTreeMap<usize, Column>>,
+    unmended_until: UnmendedUntil,
+}
+
+struct Column {
+    /// It has none if too many are bad.
+    rebuilt: Blocks,
+    /// In either file. They may pass, and the column can then be rebuilt after all.
+    has_read_errors: bool,
 }
 
 impl Log {
     /// `file` is that segment's.
     pub(crate) fn mending_scanner(&self, file: Box<dyn File>, id: SegmentId) -> Scanner {
         let log = self.clone();
-        Scanner::new(file, id.salt).or_else(move || {
+        Scanner::new(file, id.salt).or_else(move |unmended_until| {
             let Some(segment) = log.index().get(id).filter(|it| it.has_parity).cloned() else { return Ok(None) };
-            Ok(Mended::open(&log, &segment)?.map(|mended| Box::new(mended) as _))
+            Ok(Mended::open(&log, &segment, unmended_until)?.map(|mended| Box::new(mended) as _))
         })
     }
 }
 
 impl Mended {
     /// `None` if either file is gone, or the parity's table is damaged. It reads the device, which is what has to be mended.
-    pub fn open(log: &Log, segment: &Segment) -> io::Result<Option<Mended>> {
+    pub fn open(log: &Log, segment: &Segment, unmended_until: UnmendedUntil) -> io::Result<Option<Mended>> {
         let open = || {
             let parity = log.disk().open_uncached(&segment.parity_name())?;
             let Some(table) = Table::read(&*parity, segment)? else { return Ok(None) };
             let (file, shape) = (log.disk().open_uncached(&segment.sealed_name())?, Shape::of(segment));
             let (id, bytes, rebuilt) = (segment.id, segment.bytes, Mutex::default());
-            Ok(Some(Mended { log: log.clone(), id, bytes, shape, file, parity, table, rebuilt }))
+            let (log, unmended_until) = (log.clone(), unmended_until.clone());
+            Ok(Some(Mended { log, id, bytes, shape, file, parity, table, rebuilt, unmended_until }))
         };
-        let is_unusable = |error: &io::Error| {
-            is_damage(error) || matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied)
-        };
-        open().or_else(|error| if is_unusable(&error) { Ok(None) } else { Err(error) })
+        open().or_else(|error: io::Error| {
+            if is_damage(&error) || error.kind() == ErrorKind::PermissionDenied {
+                unmended_until.store(u64::MAX, Relaxed);
+                return Ok(None);
+            }
+            or_if_gone(Err(error), None)
+        })
     }
 
     /// Says whether it could.
@@ -60,39 +73,51 @@ impl Mended {
         if let Entry::Vacant(entry) = rebuilt.entry(column) {
             entry.insert(self.rebuild(column)?);
         }
-        let Some((_, found)) = rebuilt[&column].iter().find(|(it, _)| *it == number) else { return Ok(false) };
+        let Column { rebuilt, has_read_errors } = &rebuilt[&column];
+        let Some((_, found)) = rebuilt.iter().find(|(it, _)| *it == number) else {
+            let end = ((number + 1) * self.shape.block_bytes) as u64;
+            self.unmended_until.fetch_max(if *has_read_errors { end } else { 0 }, Relaxed);
+            return Ok(false);
+        };
         block.copy_from_slice(found);
         self.log.index().note_flawed(self.id);
         Ok(true)
     }
 
-    fn rebuild(&self, column: usize) -> io::Result<Blocks> {
+    fn rebuild(&self, column: usize) -> io::Result<Column> {
+        let mut has_read_errors = false;
+        let mut intact_block = |file: &dyn File, number, end, checksum| {
+            let (block, is_read) = self.block(file, number, end)?;
+            has_read_errors |= !is_read;
+            io::Result::Ok((is_read && crc32fast::hash(&block) == checksum).then_some(block))
+        };
         let Shape { block_bytes, blocks, columns, checks } = self.shape;
         let (mut intact_checks, mut others, mut missing) = (Blocks::new(), Blocks::new(), Vec::new());
         for check in 0..checks {
             let number = check * columns + column;
-            let block = self.intact_block(&*self.parity, number, u64::MAX, self.table.checks[number])?;
+            let block = intact_block(&*self.parity, number, u64::MAX, self.table.checks[number])?;
             intact_checks.extend(block.map(|block| (check, block)));
         }
         for (row, number) in (column..blocks).step_by(columns).enumerate() {
             let Some(checksum) = self.table.blocks[number] else { continue };
-            match self.intact_block(&*self.file, number, self.bytes, checksum)? {
+            match intact_block(&*self.file, number, self.bytes, checksum)? {
                 Some(block) => others.push((row, block)),
                 None if missing.len() < intact_checks.len() => missing.push(row),
-                None => return Ok(Blocks::new()),
+                None => return Ok(Column { rebuilt: Blocks::new(), has_read_errors }),
             }
         }
         let rebuilt = rebuild(&missing, &numbered(&others), &numbered(&intact_checks));
         let rebuilt = missing.iter().map(|row| row * columns + column).zip(rebuilt.chunks(block_bytes));
-        Ok(rebuilt.filter(|(number, block)| self.is_intact(*number, block)).map(|(at, it)| (at, it.to_vec())).collect())
+        let rebuilt = rebuilt.filter(|(number, block)| self.is_intact(*number, block));
+        Ok(Column { rebuilt: rebuilt.map(|(at, it)| (at, it.to_vec())).collect(), has_read_errors })
     }
 
-    /// What follows `end` counts as zeros.
-    fn intact_block(&self, file: &dyn File, number: usize, end: u64, checksum: u32) -> io::Result<Option<Vec<u8>>> {
+    /// What follows `end` counts as zeros. Also says whether the device has read all of it.
+    fn block(&self, file: &dyn File, number: usize, end: u64) -> io::Result<(Vec<u8>, bool)> {
         let (mut block, offset) = (vec![0; self.shape.block_bytes], (number * self.shape.block_bytes) as u64);
         let length = (end - offset).min(block.len() as u64) as usize;
         let read = salvage::read(file, offset, &mut block[..length])?;
-        Ok((read.bad_until.is_none() && crc32fast::hash(&block) == checksum).then_some(block))
+        Ok((block, read.bad_until.is_none()))
     }
 
     fn is_intact(&self, number: usize, block: &[u8]) -> bool {
