@@ -20,8 +20,10 @@ as in Kafka, so the stored roster carries it through a restart or a failover. Th
 | refuse every second choice | each rebalance on a quiet stream would need an operator |
 | refuse a moved end for as long as the group has no commit | one such group would shut out every `kcat -o end` with the default id |
 
-**What is a bound in time.** A group with an unknown start may choose again while neither end has moved. If one moves between that answer and its ListOffsets, its Fetch there is refused.
-That guard goes by the `client.id` alone, so it errs towards refusing. It misses a ListOffsets that comes over 10 s late, and it is lost if the receiver restarts or fails over before the Fetch.
+**The second choice.** A group with an unknown start may choose again while neither end has moved. If one moves between that answer and its ListOffsets, its Fetch there is refused.
+That guard goes by the `client.id` alone, so it errs towards refusing. It first missed a ListOffsets that came over 10 s late, and was lost if the receiver restarted before the Fetch.
+It now lasts until the group commits or has no members, and is stored with the offsets before each answer that it concerns. Ending it at the first Fetch that it admits was rejected, since that may be a neighbour's.
+So the last option above is taken after all, but only for a live group that has chosen twice, which its next rebalance would refuse anyway.
 The guard now also covers a second choice within one generation, and a start that pruning has moved.
 
 **Cost.** A librdkafka, kafkajs, kafka-python or franz-go group with its default id is refused if it restarts or rebalances before its first commit, once the stream has moved. Each new cursor of a named member without a commit waits for one sync.

@@ -117,6 +117,25 @@ def test_nor_by_one_that_chooses_again_just_as_the_stream_grows(site):
     assert [reader.offset_at(LATEST), reader.fetch(6, wait_ms=1)[0]] == [(0, 6), KafkaError.TOPIC_AUTHORIZATION_FAILED]
 
 
+@pytest.mark.parametrize("mishap", ["delay", "restart before the question", "restart before the fetch"])
+def test_nor_if_that_choice_is_late_or_the_receiver_restarts_meanwhile(site: Site, mishap: str) -> None:
+    def restart_if(moment: str) -> None:
+        if mishap == f"restart before the {moment}":
+            site.kill("receiver")
+            site.start("receiver")
+
+    first = join(site)
+    assert [first.committed("scada"), first.fetch(2)[0], first.leave("scada", first.member)] == [(0, -1), 0, 0]
+    assert join(site).committed("scada") == (0, -1)
+    fill(site, 1)
+    time.sleep(11 if mishap == "delay" else 0)
+    restart_if("question")
+    eventually(lambda: site.bare("receiver").offset_at(LATEST) == (0, 6))
+    restart_if("fetch")
+    assert site.bare("receiver").fetch(6, wait_ms=1)[0] == KafkaError.TOPIC_AUTHORIZATION_FAILED
+    assert site.bare("receiver", "another program").fetch(6, wait_ms=100)[0] == 0
+
+
 def test_nor_by_a_member_that_chooses_again_in_its_first_generation(site):
     member, reader = join(site), site.bare("receiver")
     assert member.committed("scada") == (0, -1)

@@ -63,6 +63,8 @@ pub const MEMBERS_MAX: usize = 64;
 pub const PROTOCOLS_MAX: usize = 16;
 /// Groups without an offset that are about to begin. The memory holds no more members.
 pub const NEWCOMERS_MAX: usize = MEMORY_BYTES_MAX / (2 * REQUEST_BYTES_MAX);
+/// The `client.id`s under which one group may choose its start again. Further ones are refused.
+pub const CHOOSERS_PER_GROUP_MAX: usize = 256;
 /// Of all consumer groups as they are stored, which each commit writes anew. New groups are refused from half of it on.
 pub const TABLE_BYTES_MAX: usize = 1 << 20;
 

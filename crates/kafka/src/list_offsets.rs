@@ -66,7 +66,7 @@ impl Connection {
     }
 
     async fn find_end(&self, end: End, client: &str, deadline: Instant) -> Result<(i64, i64), Refusal> {
-        let (asked_at, _question) = (std::time::Instant::now(), self.note_question(client));
+        let _question = self.note_question(client);
         let offset = match self.front_end.host.extent().filter(|extent| extent.end.is_some()) {
             // That needs no sender, so what has arrived can be read while the mesh is down.
             Some(extent) if end == End::Earliest => extent.start,
@@ -75,7 +75,7 @@ impl Connection {
                 if end == End::Earliest { kept.start } else { kept.end }
             }
         };
-        self.note_told(asked_at, client, end, offset);
+        self.note_told(client, end, offset).await?;
         Ok((offset as i64, NONE))
     }
 

@@ -20,9 +20,9 @@ use scree_api::v1::receiver_client::ReceiverClient;
 use tokio::time::timeout;
 use tonic::Code;
 
+use super::choosers::End;
 use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
-use super::starts::End;
 use super::table::Commit;
 use super::ticket::Overdue;
 use crate::Refusal;
@@ -161,23 +161,25 @@ impl Connection {
     /// The client counts as asking for an end until the result is dropped.
     pub fn note_question(&self, client: &str) -> Option<Arc<()>> {
         let question = Arc::new(());
-        self.front_end.coordinator()?.watch(|it| it.choosers.handle_question(client, Arc::downgrade(&question)));
+        self.front_end.coordinator()?.watch(|it| it.questions.push((client.to_owned(), Arc::downgrade(&question))));
         Some(question)
     }
 
     /// Precedes the answer that `offset` is that end of the stream.
-    pub fn note_told(&self, asked_at: Instant, client: &str, end: End, offset: u64) {
-        let Some(coordinator) = self.front_end.coordinator() else { return };
-        coordinator.watch(|state| {
-            state.unread.handle_reader(client);
-            state.choosers.handle_answer(asked_at, client, end, offset);
-        });
+    pub async fn note_told(&self, client: &str, end: End, offset: u64) -> Result<(), Refusal> {
+        let Some(coordinator) = self.front_end.coordinator() else { return Ok(()) };
+        coordinator.watch(|state| state.unread.handle_reader(client));
+        if coordinator.with_choosers(|choosers| choosers.handle_answer(client, end, offset)).await {
+            let stored = coordinator.change(|state| Ok(state.table.choosers.handle_answer(client, end, offset))).await;
+            stored.map_err(|_| ResponseError::NotLeaderOrFollower)?;
+        }
+        Ok(())
     }
 
     /// Precedes the first records from `offset`.
     pub async fn note_first_fetch(&self, client: &str, offset: u64) -> Result<(), Refusal> {
         let Some(coordinator) = self.front_end.coordinator() else { return Ok(()) };
-        if coordinator.watch(|state| state.choosers.admit_reader(client, offset)) == Some(false) {
+        if !coordinator.with_choosers(|choosers| choosers.admit_reader(client, offset)).await {
             return Err(unreadable(format!(
                 "a group without a commit has chosen its start again under the `client.id` {client:?}, and would skip \
                  what has come meanwhile; see `scree offsets`"
@@ -204,14 +206,22 @@ impl Connection {
         if needs_offer {
             (commit, _) = self.look_up_once(name, true).await?;
         }
-        let watch = |state: &mut State| match state.table.starts.open_offer(name) {
-            Some((offered, has_chosen)) => {
-                state.choosers.handle_no_offset(Instant::now(), (client, name), offered, has_chosen)
-            }
-            None => Some(()),
+        let watch = |state: &mut State| {
+            let Some((offered, has_chosen)) = state.table.starts.open_offer(name) else { return Ok(()) };
+            let has_room = state.shrink_to(TABLE_BYTES_MAX);
+            let choosers = Some(&mut state.table.choosers).filter(|_| has_room);
+            choosers.and_then(|it| it.handle_no_offset(Instant::now(), (client, name), offered, has_chosen)).ok_or_else(
+                || {
+                    let why = format!(
+                        "too many consumers have asked where the group {name:?} is to begin; see `scree offsets`"
+                    );
+                    Refusal::new(ResponseError::GroupAuthorizationFailed, why)
+                },
+            )
         };
-        if commit.is_none() {
-            coordinator.watch(watch).flatten().ok_or(ResponseError::NotCoordinator)?;
+        let may_choose = |state: &mut State| state.table.starts.open_offer(name).is_some();
+        if commit.is_none() && coordinator.watch(may_choose).ok_or(ResponseError::NotCoordinator)? {
+            coordinator.change(watch).await?;
         }
         Ok(commit)
     }
@@ -365,8 +375,9 @@ impl Connection {
 
 fn may_be_asking(state: &mut State, name: &str, client: &str) -> bool {
     let has_no_start = state.table.offset(name, &state.present()) == Ok(None);
+    let is_asking = state.questions.iter().any(|(asker, question)| asker == client && question.strong_count() > 0);
     has_no_start && state.with_group(name, |group, now| group.is_settling(now))
-        || !state.table.commits.contains_key(name) && state.choosers.is_asking(client)
+        || !state.table.commits.contains_key(name) && is_asking
 }
 
 /// Refuses a group whose consumers would start again from an end.

@@ -2,34 +2,46 @@
 //!
 //! Neither ListOffsets nor Fetch names a group, and many consumers may share a `client.id`. So nothing here gives a
 //! group an offset. A neighbour that is taken for a member can only put off a rebalance, or be refused a Fetch.
+//!
+//! A choice can come at any time, and at the next leader. So the watch lasts as long as the group's members, and is stored:
+//! see `crates/stream/FORMATS.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Weak;
 use std::time::{Duration, Instant};
 
-use super::starts::End;
-use crate::limits::NEWCOMERS_MAX;
+use borsh::{BorshDeserialize, BorshSerialize};
+use crc_fast::crc32_iscsi;
 
-/// A consumer that is told of no offset asks for an end within this time, or not because of that.
-const ASKING_MAX: Duration = Duration::from_secs(10);
+use crate::limits::CHOOSERS_PER_GROUP_MAX;
 
-#[derive(Default)]
-pub struct Choosers {
-    /// By `client.id` and group.
-    told: BTreeMap<(String, String), Chooser>,
-    /// Questions for an end, by `client.id`. Each lives until it is answered.
-    questions: Vec<(String, Weak<()>)>,
-}
+/// For so long a consumer is watched although its group has no members.
+const OUTSIDER_WATCH: Duration = Duration::from_secs(10);
 
+/// By group.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Choosers(BTreeMap<String, Vec<Chooser>>);
+
+#[derive(BorshSerialize, BorshDeserialize)]
 struct Chooser {
+    /// The CRC-32C of its `client.id`.
+    client: u32,
     /// The ends between which its group first chose.
     offered: Range<u64>,
-    may_have_begun: bool,
-    asks_until: Instant,
     chooses_again: bool,
     /// For each [`End`] that has moved since the first choice, the lowest and the highest that it was then told.
     moved: [Option<(u64, u64)>; 2],
+    /// Only the leader that first told it of no offset can know that.
+    #[borsh(skip)]
+    is_yet_to_begin: bool,
+    #[borsh(skip)]
+    told_at: Option<Instant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum End {
+    Earliest,
+    Latest,
 }
 
 impl Choosers {
@@ -41,50 +53,67 @@ impl Choosers {
         offered: Range<u64>,
         has_chosen: bool,
     ) -> Option<()> {
-        let key = (client.to_owned(), group.to_owned());
-        if self.told.len() >= NEWCOMERS_MAX {
-            // Monitors ask too, and may have a new id each time.
-            self.told.retain(|_, it| it.may_have_begun || now < it.asks_until);
+        let (client, told_at) = (crc32_iscsi(client.as_bytes()), Some(now));
+        let choosers = self.0.entry(group.to_owned()).or_default();
+        if let Some(known) = choosers.iter_mut().find(|it| it.client == client) {
+            known.chooses_again |= has_chosen || !known.is_yet_to_begin;
+            known.told_at = told_at;
+            return Some(());
         }
-        (self.told.len() < NEWCOMERS_MAX || self.told.contains_key(&key)).then_some(())?;
-        let new = Chooser { offered, may_have_begun: false, asks_until: now, chooses_again: false, moved: [None; 2] };
-        let chooser = self.told.entry(key).or_insert(new);
-        (chooser.asks_until, chooser.chooses_again) = (now + ASKING_MAX, has_chosen || chooser.may_have_begun);
+        if choosers.len() >= CHOOSERS_PER_GROUP_MAX {
+            // Monitors ask too, and may have a new id each time.
+            choosers.remove(choosers.iter().position(|it| it.is_yet_to_begin && !it.chooses_again)?);
+        }
+        choosers.push(Chooser {
+            client,
+            offered,
+            chooses_again: has_chosen,
+            moved: [None; 2],
+            is_yet_to_begin: true,
+            told_at,
+        });
         Some(())
     }
 
-    pub fn handle_question(&mut self, client: &str, question: Weak<()>) {
-        self.questions.push((client.to_owned(), question));
-    }
-
-    pub fn is_asking(&self, client: &str) -> bool {
-        self.questions.iter().any(|(asker, question)| asker == client && question.strong_count() > 0)
-    }
-
-    pub fn handle_answer(&mut self, asked_at: Instant, client: &str, end: End, offset: u64) {
-        for chooser in self.of(client).filter(|it| it.chooses_again && asked_at < it.asks_until) {
-            if offset > if end == End::Earliest { chooser.offered.start } else { chooser.offered.end } {
-                chooser.moved[end as usize].get_or_insert((offset, offset)).1 = offset;
-            }
-        }
+    /// Says whether that has to be stored before the answer.
+    pub fn handle_answer(&mut self, client: &str, end: End, offset: u64) -> bool {
+        let has_moved = |it: &Chooser| offset > if end == End::Earliest { it.offered.start } else { it.offered.end };
+        self.of(client).filter(|it| it.chooses_again && has_moved(it)).fold(false, |_, chooser| {
+            let (low, high) = chooser.moved[end as usize].get_or_insert((offset, offset));
+            (*low, *high) = (offset.min(*low), offset.max(*high));
+            true
+        })
     }
 
     /// Says whether it may begin there. It may not if a second choice would pass over what the first one had ahead.
     pub fn admit_reader(&mut self, client: &str, offset: u64) -> bool {
         self.of(client).fold(true, |may_begin, chooser| {
-            chooser.may_have_begun = true;
+            chooser.is_yet_to_begin = false;
             may_begin && !chooser.moved.iter().flatten().any(|&(low, high)| (low..=high).contains(&offset))
         })
     }
 
-    pub fn retain(&mut self, now: Instant, lacks_start: impl Fn(&str) -> bool, has_members: impl Fn(&str) -> bool) {
-        self.told.retain(|(_, group), it| lacks_start(group) && (has_members(group) || now < it.asks_until));
-        self.questions.retain(|(_, question)| question.strong_count() > 0);
+    /// Says whether it has dropped any.
+    pub fn retain(
+        &mut self,
+        now: Instant,
+        lacks_start: impl Fn(&str) -> bool,
+        has_members: impl Fn(&str) -> bool,
+    ) -> bool {
+        let (groups, is_recent) =
+            (self.0.len(), |it: &mut Chooser| now < *it.told_at.get_or_insert(now) + OUTSIDER_WATCH);
+        self.0
+            .retain(|group, choosers| lacks_start(group) && (has_members(group) || choosers.iter_mut().any(is_recent)));
+        self.0.len() < groups
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     fn of(&mut self, client: &str) -> impl Iterator<Item = &mut Chooser> {
-        let from_own = self.told.range_mut((client.to_owned(), String::new())..);
-        from_own.take_while(move |((id, _), _)| id == client).map(|(_, chooser)| chooser)
+        let client = crc32_iscsi(client.as_bytes());
+        self.0.values_mut().flatten().filter(move |it| it.client == client)
     }
 }
 
@@ -93,20 +122,28 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_second_choice_of_an_end_that_has_moved_is_refused() {
-        for (has_chosen, asker, delay, (end, offset), may_begin) in [
-            (true, "own", Duration::ZERO, (End::Latest, 10), false),
-            (true, "own", Duration::ZERO, (End::Earliest, 3), false),
-            (true, "own", Duration::ZERO, (End::Latest, 9), true),
-            (true, "own", Duration::ZERO, (End::Earliest, 2), true),
-            (true, "own", ASKING_MAX, (End::Latest, 10), true),
-            (true, "other", Duration::ZERO, (End::Latest, 10), true),
-            (false, "own", Duration::ZERO, (End::Latest, 10), true),
+    fn only_a_second_choice_of_an_end_that_has_moved_is_refused_however_late_it_comes() {
+        for (has_chosen, asker, (end, offset), may_begin) in [
+            (true, "own", (End::Latest, 10), false),
+            (true, "own", (End::Earliest, 3), false),
+            (true, "own", (End::Latest, 9), true),
+            (true, "own", (End::Earliest, 2), true),
+            (true, "other", (End::Latest, 10), true),
+            (false, "own", (End::Latest, 10), true),
         ] {
             let (mut choosers, now) = (Choosers::default(), Instant::now());
             choosers.handle_no_offset(now, ("own", "g"), 2..9, has_chosen).unwrap();
-            choosers.handle_answer(now + delay, asker, end, offset);
+            assert!(!choosers.retain(now + 100 * OUTSIDER_WATCH, |_| true, |_| true));
+            assert_eq!(choosers.handle_answer(asker, end, offset), !may_begin);
             assert_eq!(choosers.admit_reader(asker, offset), may_begin);
         }
+    }
+
+    #[test]
+    fn monitors_displace_nobody_who_chooses_again() {
+        let (mut choosers, now) = (Choosers::default(), Instant::now());
+        choosers.handle_no_offset(now, ("own", "g"), 2..9, true).unwrap();
+        assert!((0..1000).all(|id| choosers.handle_no_offset(now, (&id.to_string(), "g"), 2..9, false).is_some()));
+        assert!(choosers.handle_answer("own", End::Latest, 10));
     }
 }

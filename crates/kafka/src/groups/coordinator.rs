@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -70,7 +70,8 @@ pub(super) struct State {
     term: Option<u64>,
     pub table: Table,
     groups: BTreeMap<String, Group>,
-    pub choosers: Choosers,
+    /// Questions for an end, by `client.id`. Each lives until it is answered.
+    pub questions: Vec<(String, Weak<()>)>,
     pub unread: Unread,
     pub extent: Option<Extent>,
     revisions: Option<Revisions>,
@@ -101,7 +102,7 @@ impl Coordinator {
             term,
             table,
             groups,
-            choosers: Choosers::default(),
+            questions: Vec::new(),
             unread: Unread::default(),
             extent,
             revisions,
@@ -208,6 +209,17 @@ impl Coordinator {
         let askers = &mut self.lock().askers;
         if askers.len() < NEWCOMERS_MAX {
             askers.insert(group.to_owned());
+        }
+    }
+
+    /// Without the sender it goes by the table that the members have agreed on, and what `consult` changes is not kept.
+    pub(super) async fn with_choosers<T>(&self, consult: impl FnOnce(&mut Choosers) -> T) -> T {
+        let is_agreed = || self.lock().replica.serving_term().is_some() || !self.host.seat().leads();
+        retry_for(WAIT_MAX, || is_agreed().then_some(())).await;
+        let mut state = self.lock();
+        match state.term {
+            Some(_) => consult(&mut state.table.choosers),
+            None => consult(&mut decode(state.replica.value()).unwrap_or_default().choosers),
         }
     }
 
@@ -401,7 +413,7 @@ impl State {
             (self.term, self.table) = (term.filter(|_| table.is_some()), table.unwrap_or_default());
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
-            (self.unsent, self.choosers, self.unread) = Default::default();
+            (self.unsent, self.questions, self.unread) = Default::default();
         }
     }
 
@@ -452,8 +464,11 @@ impl State {
     fn expire(&mut self, now: Instant) {
         let changed = self.groups.iter_mut().filter_map(|(name, it)| it.handle_timeout(now).then(|| name.clone()));
         Vec::from_iter(changed).iter().for_each(|name| self.with_group(name, |_, _| ()));
-        let lacks_start = |group: &str| self.table.starts.open_offer(group).is_some();
-        self.choosers.retain(now, lacks_start, |group| self.groups.contains_key(group));
+        let Table { starts, choosers, .. } = &mut self.table;
+        if choosers.retain(now, |group| starts.open_offer(group).is_some(), |group| self.groups.contains_key(group)) {
+            self.replica.propose(encode(&self.table));
+        }
+        self.questions.retain(|(_, question)| question.strong_count() > 0);
         self.askers.retain(|group| self.term.is_none() || self.groups.contains_key(group));
         self.unread.retain(|group| self.groups.contains_key(group));
         if self.offer_to_seekers() {

@@ -9,5 +9,5 @@ mod table;
 pub(crate) mod ticket;
 mod unread;
 
+pub(crate) use self::choosers::End;
 pub use self::coordinator::{Coordinator, Order};
-pub(crate) use self::starts::End;

@@ -11,6 +11,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
 
+use super::choosers::End;
+
 /// Of a receiver that is catching up.
 pub const UNKNOWN_END: u64 = u64::MAX;
 /// Java's default `client.id` is this, the group, a hyphen, and the consumer's number or instance.
@@ -42,12 +44,6 @@ enum Choice {
     Doubtful,
     /// The lowest offset at which a member has begun to read.
     Fetched(u64),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum End {
-    Earliest,
-    Latest,
 }
 
 impl Starts {

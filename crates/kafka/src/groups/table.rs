@@ -7,10 +7,11 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_stream::Revision;
 
+use super::choosers::Choosers;
 use super::starts::{Starts, names};
 use crate::Extent;
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshDeserialize)]
 pub struct Table {
     /// A group that is not listed has never committed. Otherwise its offset may have been lost with a disk.
     pub is_complete: bool,
@@ -21,8 +22,11 @@ pub struct Table {
     #[borsh(deserialize_with = "Revision::read_if_any")]
     pub revision: Option<Revision>,
     /// Format 4 ends before them.
-    #[borsh(deserialize_with = "read_starts", serialize_with = "write_starts")]
+    #[borsh(deserialize_with = "read_if_any")]
     pub starts: Starts,
+    /// Format 5 ends before them.
+    #[borsh(deserialize_with = "read_if_any")]
+    pub choosers: Choosers,
 }
 
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -114,10 +118,20 @@ impl Table {
     }
 }
 
-fn read_starts(reader: &mut impl Read) -> io::Result<Starts> {
-    Starts::deserialize_reader(&mut reader.chain(&[0; 8][..]))
+/// What is empty at the end is left out, so that a member of an earlier version can read it.
+impl BorshSerialize for Table {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Table { is_complete, commits, rosters, revision, starts, choosers } = self;
+        (is_complete, commits, rosters, revision).serialize(writer)?;
+        match (starts.is_empty(), choosers.is_empty()) {
+            (true, true) => Ok(()),
+            (false, true) => starts.serialize(writer),
+            (_, false) => (starts, choosers).serialize(writer),
+        }
+    }
 }
 
-fn write_starts(starts: &Starts, writer: &mut impl Write) -> io::Result<()> {
-    if starts.is_empty() { Ok(()) } else { starts.serialize(writer) }
+/// Zeros stand for empty maps.
+fn read_if_any<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+    T::deserialize_reader(&mut reader.chain(&[0; 8][..]))
 }
