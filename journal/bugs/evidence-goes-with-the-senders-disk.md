@@ -29,4 +29,8 @@ So the sender pushes new cases and a digest, and the receiver speaks only if tha
 
 **Test.** `they_outlast_its_whole_machine_too`, and the two tests in `crates/endpoint/src/site/case_mirror.rs`.
 
-**Limit.** A case needs about a second to cross, and longer behind a backfill. The status does not wait for it. Later cases against a key than its 32nd still go with the machine.
+**Limit.** A case needs about a second to cross, and longer behind a backfill. The status does not wait for it. An exclusion cannot either, since it may be what opens the path.
+
+**The newest, after all.** It was wrong that the adversary decides how many cases there are: terms do not overlap, and from the thirteenth on each lasts a day. It was also wrong that choosing the newest needs deletion.
+Each end now chooses its last 32 against each key, and keeps all that it was ever given. So each case crosses, unless 32 more follow during one outage, which takes three weeks. A far end that lies
+gets 64 cases for each convicted key in each start, and two more a day. The test is `each_case_of_a_relay_that_offends_for_a_year_crosses`.

@@ -1,8 +1,10 @@
-//! Keeps a bounded copy of the exclusions at the other end, so that their evidence outlasts a whole site.
+//! Keeps a copy of the exclusions at the other end, so that their evidence outlasts a whole site.
 //!
-//! Each end chooses the same cases from the same list. The sender passes on new ones, and now and then a digest of its
-//! choice. Only if that differs does the receiver answer, and then each sends what the other lacks. Any note may be lost.
+//! Each end chooses the newest cases of its list, and deletes none, so each case crosses while it is new. The sender passes
+//! on new ones, and now and then a digest of its choice. Only if that differs does the receiver answer, and then each sends
+//! what the other lacks. Any note may be lost.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -10,17 +12,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use scree_base::{Fingerprint, Instant, PublicKey, encode};
 use scree_log::Archived;
+use scree_mesh::Exclusion;
 use scree_mesh::account::TERM_S_MAX;
 
 use super::case_exchange::CaseId;
 use super::casebook::{Case, Entry, decode_case};
 
-/// The first so many against each key are chosen. So no flood of offences displaces the evidence against another key.
+/// The last so many against each key are chosen, whose terms take three weeks or more. So no flood of offences displaces
+/// the evidence against another key.
 const CASES_PER_KEY: usize = 32;
 /// Beyond this many in all, each key gets fewer.
 const CHOSEN_MAX: usize = 4096;
-/// Earlier cases may turn up late. But the far end may lie about their times, and must not fill the disk by that.
-const STORED_PER_KEY_MAX: usize = 2 * CASES_PER_KEY;
+/// The far end may lie about the cases' times, and must not fill the disk by that. So only this many against a key are taken
+/// from it in one start, and one more for each such gap. True terms soon take twice as long.
+const TAKEN_PER_KEY_MAX: usize = 2 * CASES_PER_KEY;
+const TAKEN_GAP_S: u64 = TERM_S_MAX / 2;
 /// Some 20 KB.
 const CASES_PER_NOTE: usize = 16;
 /// Between digests. It doubles from the first to the second while nothing changes.
@@ -50,8 +56,15 @@ pub struct CaseMirror {
 
 #[derive(Default)]
 struct Offender {
-    first: BTreeMap<(u64, CaseId), Archived>,
-    stored: usize,
+    newest: BTreeMap<Order, Archived>,
+    /// From the far end.
+    taken: usize,
+}
+
+type Order = (Reverse<u64>, CaseId);
+
+fn order_of(exclusion: &Exclusion) -> Order {
+    (Reverse(exclusion.since_unix_s), CaseId::of(exclusion))
 }
 
 impl CaseMirror {
@@ -65,13 +78,12 @@ impl CaseMirror {
     pub fn handle_stored(&mut self, now: Instant, entries: &[Entry]) {
         for (exclusion, place) in entries {
             let offender = self.keys.entry(exclusion.key.0).or_default();
-            offender.stored += 1;
-            offender.first.insert((exclusion.since_unix_s, CaseId::of(exclusion)), place.clone());
-            if offender.first.len() > CASES_PER_KEY {
-                offender.first.pop_last();
+            offender.newest.insert(order_of(exclusion), place.clone());
+            if offender.newest.len() > CASES_PER_KEY {
+                offender.newest.pop_last();
             }
         }
-        let ranked = self.keys.values().flat_map(|offender| offender.first.iter().enumerate());
+        let ranked = self.keys.values().flat_map(|offender| offender.newest.iter().enumerate());
         let best = ranked.k_smallest_by_key(CHOSEN_MAX, |&(rank, (order, _))| (rank, *order));
         let chosen: BTreeMap<_, _> = best.map(|(_, (&(_, id), place))| (id, place.clone())).collect();
         if !chosen.keys().eq(self.chosen.keys()) {
@@ -88,7 +100,7 @@ impl CaseMirror {
     }
 
     /// Returns the cases that are to be stored.
-    pub fn handle_note(&mut self, note: Note) -> Vec<Case> {
+    pub fn handle_note(&mut self, now: Instant, note: Note) -> Vec<Case> {
         match note {
             Note::Digest(digest) => self.owes_choice |= !self.is_sender && digest != self.digest(),
             Note::Chosen(theirs) => {
@@ -97,7 +109,9 @@ impl CaseMirror {
             }
             Note::Cases(cases) => {
                 let cases = cases.iter().take(CASES_PER_NOTE).filter_map(|case| decode_case(case).ok());
-                let cases = cases.filter(|case| self.is_wanted(case) && self.is_proven(case)).collect_vec();
+                let cases = cases
+                    .filter(|case| self.is_wanted(case) && self.is_proven(case) && self.take(now, case))
+                    .collect_vec();
                 self.theirs.extend(cases.iter().map(|(exclusion, _)| CaseId::of(exclusion)));
                 return cases;
             }
@@ -139,11 +153,18 @@ impl CaseMirror {
     }
 
     fn is_wanted(&self, (exclusion, _): &Case) -> bool {
-        let order = (exclusion.since_unix_s, CaseId::of(exclusion));
-        self.keys.get(&exclusion.key.0).is_none_or(|Offender { first, stored }| {
-            let is_among_first = first.range(..order).count() < CASES_PER_KEY;
-            *stored < STORED_PER_KEY_MAX && is_among_first && !first.contains_key(&order)
+        let order = order_of(exclusion);
+        self.keys.get(&exclusion.key.0).is_none_or(|Offender { newest, .. }| {
+            newest.range(..order).count() < CASES_PER_KEY && !newest.contains_key(&order)
         })
+    }
+
+    /// Says whether that key's allowance has room.
+    fn take(&mut self, now: Instant, (exclusion, _): &Case) -> bool {
+        let taken = &mut self.keys.entry(exclusion.key.0).or_default().taken;
+        let has_room = *taken < TAKEN_PER_KEY_MAX + (now.since_start().as_secs() / TAKEN_GAP_S) as usize;
+        *taken += usize::from(has_room);
+        has_room
     }
 
     /// Not even the far end's key can frame a relay.
@@ -209,7 +230,7 @@ mod tests {
         for (second, from) in (0..86_400).step_by(20).cartesian_product([0, 1]) {
             let now = Instant::START + Duration::from_secs(second);
             if let Some(note) = ends[from].0.poll_note(now).inspect(|_| notes[from] += 1).filter(|_| !is_lost()) {
-                let cases = ends[1 - from].0.handle_note(note);
+                let cases = ends[1 - from].0.handle_note(now, note);
                 ends[1 - from].store(now, &cases);
             }
         }
@@ -217,7 +238,7 @@ mod tests {
     }
 
     #[test]
-    fn either_end_gets_back_the_first_cases_against_each_key_whatever_notes_are_lost() {
+    fn either_end_gets_back_the_last_cases_against_each_key_whatever_notes_are_lost() {
         let flood = (0..100).map(|time| offence(0, time)).chain([offence(1, 100)]).collect_vec();
         for seed in 0..4 {
             let (mut ends, mut rng) = ([true, false].map(End::new), StdRng::seed_from_u64(seed));
@@ -233,16 +254,29 @@ mod tests {
     }
 
     #[test]
+    fn each_case_of_a_relay_that_offends_for_a_year_crosses() {
+        let (mut ends, mut since_s) = ([true, false].map(End::new), 0);
+        for count in 0..365 {
+            let now = Instant::START + Duration::from_secs(since_s);
+            ends[0].store(now, &[offence(0, since_s)]);
+            let cases = ends[0].0.poll_note(now).map(|note| ends[1].0.handle_note(now, note)).unwrap_or_default();
+            ends[1].store(now, &cases);
+            since_s += TERM_S_MAX.min(30 << count.min(32));
+        }
+        assert_eq!(ends[1].0.keys.values().map(|it| it.taken).sum::<usize>(), 365);
+    }
+
+    #[test]
     fn a_far_end_that_lies_frames_nobody_and_fills_no_disk() {
         let (mut end, (exclusion, evidence)) = (End::new(true), offence(0, 1000));
         let mut tell = |case: Case| {
-            let cases = end.0.handle_note(Note::Cases(vec![encode(&case)]));
+            let cases = end.0.handle_note(Instant::START, Note::Cases(vec![encode(&case)]));
             end.store(Instant::START, &cases);
             cases.len()
         };
         assert_eq!(tell((offence(1, 1000).0, evidence.clone())), 0);
-        assert_eq!(tell((scree_mesh::Exclusion { until_unix_s: u64::MAX, ..exclusion }, evidence.clone())), 0);
-        let earlier = (0..1000).rev().map(|since_unix_s| scree_mesh::Exclusion { since_unix_s, ..exclusion });
-        assert_eq!(earlier.map(|it| tell((it, evidence.clone()))).sum::<usize>(), STORED_PER_KEY_MAX);
+        assert_eq!(tell((Exclusion { until_unix_s: u64::MAX, ..exclusion }, evidence.clone())), 0);
+        let later = (0..1000).map(|since_unix_s| Exclusion { since_unix_s, ..exclusion });
+        assert_eq!(later.map(|it| tell((it, evidence.clone()))).sum::<usize>(), TAKEN_PER_KEY_MAX);
     }
 }

@@ -62,7 +62,7 @@ impl Worker {
             }
             // One at a time, so that the mirror hears what has been stored before it takes many more.
             if let Some(note) = notes.try_recv().ok().and_then(|note| decode(&note.join()).ok()) {
-                self.mirror.handle_note(note).into_iter().for_each(|case| self.exclusions.take_over(case));
+                self.mirror.handle_note(now, note).into_iter().for_each(|case| self.exclusions.take_over(case));
             }
             if last_session.is_some()
                 && self.mirror.has_note(now)
