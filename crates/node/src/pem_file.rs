@@ -11,7 +11,7 @@ use crate::input;
 
 /// All of them, and at least one. A key in the same file is left out.
 pub fn read_certificates(path: &Path) -> Result<String> {
-    let certificates = read_blocks(input::CERTIFICATE, path, "CERTIFICATE")?;
+    let certificates = input::in_time(path, |path| read_blocks(input::CERTIFICATE, path, "CERTIFICATE"))?;
     ensure!(!certificates.is_empty(), "{} holds no certificate in PEM form", path.display());
     let are_plain = certificates.iter().all(|block| block.tag() == "CERTIFICATE");
     ensure!(are_plain, "{} has a certificate in OpenSSL's own form: convert it with `openssl x509`", path.display());
@@ -20,7 +20,7 @@ pub fn read_certificates(path: &Path) -> Result<String> {
 
 /// The file's one private key, if other users have no access to it.
 pub fn read_key(path: &Path) -> Result<String> {
-    let keys = read_blocks(input::KEY, path, "PRIVATE KEY")?;
+    let keys = input::in_time(path, |path| read_blocks(input::KEY, path, "PRIVATE KEY"))?;
     let key = match &keys[..] {
         [key] => key,
         [] => bail!("{} holds no private key in PEM form", path.display()),
@@ -31,7 +31,7 @@ pub fn read_key(path: &Path) -> Result<String> {
         "{} is encrypted: remove its passphrase with `openssl pkey`",
         path.display()
     );
-    input::ensure_private(path)?;
+    input::in_time(path, input::ensure_private)?;
     Ok(pem::encode(key))
 }
 
