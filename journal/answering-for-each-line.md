@@ -54,3 +54,9 @@ A program that sleeps for 20 ms after each read gets 50 lines a second until it 
 - A filter between the read and the program holds lines that nobody can take back. Without `--follow` it also closes the pipe early, so an exclusive read fails if a command then takes over 1.5 s.
 - A read that gets SIGKILL or SIGSTOP leaves its line in the pipe. Other signals wait until that is withdrawn. SIGKILL in the microseconds between a withdrawal and the return of a tail would cut that line.
 - A program that loses its lease finishes what it has in hand. The fencing token is for that.
+
+## A read that is killed
+
+After SIGKILL of a read, the program of `--exec` worked on beside the standby. The read now starts a second process, which holds a pipe from it, and kills the program's group when that pipe ends.
+The kernel's parent-death signal reaches only the child, and not what a script has started. `O_ASYNC` with `F_SETSIG` would need no process, but unsafe code. Neither was built.
+A program that has left its process group, or whose warden is killed first, still escapes.

@@ -63,4 +63,12 @@ debug build with and without the read, on three cores of a machine under twice a
 - A lookup waits at a hole for the backfill, as those of bookmarks always did. The comparison of payloads stepped over it. Below a hole that is lost, a plain repeat is refused.
 - The first lookups kept only their last result, and a resend in requests of 7 went to the disk twice for each 128 messages. They now keep the last three.
 - A call that only watches another's messages hears nothing unless it asks again.
-- Two neighbouring checksums let whoever has the disk test a guess at a pruned message.
+
+## Guesses at pruned messages
+
+Two neighbouring checksums let whoever has the disk test a guess at the message between them. That cannot be had otherwise: a sender that can compare a repeat after a restart can be started
+from a copy of its disks, and asked. A key in the node's folder would protect only a data folder that is taken alone, and was not built.
+
+So `keep_seconds` now bounds the register too. What is pruned by age leaves no checksums, and a name's are dropped once the first of them is that old. The cost is that such a repeat is refused as
+`UNVERIFIABLE`, unless it runs from a bookmark to the name's last message. Each name's last checksum stays in the checkpoints of both ends, since no bookmark could be checked without it. It confirms only a guess at
+all of the name's pruned messages together.

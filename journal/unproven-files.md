@@ -38,5 +38,5 @@ hiding both [called intact messages lost](bugs/unproven-last-copy-is-called-lost
 ## The cost
 
 Whoever upgrades a folder from before 0.4.0 that already has a gap must run one command, or its readers are refused before that gap.
-A later format's hidden file that is already beyond the limits can be pruned before every disk has answered.
+Pruning waits at a later format's hidden file until every disk has answered. If the far end prunes past it first, or the disk is full, it is spared unasked, and so a dead branch can stay unproven.
 Moving unproven files out needs a restart, and the far end hears of that at a follower only in its next session.

@@ -377,7 +377,7 @@ print(len(os.listdir("/proc/self/fd")))
     assert int(run_python(program)) < 50
 
 
-def test_nor_does_a_closed_reader(plant):
+def test_nor_does_a_closed_reader(plant: PlainMesh) -> None:
     with scree.Producer(plant.sender_api, "desk") as producer:
         producer.send(b"open")
     program = f"""

@@ -5,6 +5,8 @@ import os
 import struct
 import subprocess
 import time
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from confluent_kafka import KafkaError
@@ -68,6 +70,18 @@ def test_the_first_batch_on_a_new_connection_must_come_again(stack, folder):
     later = site.bare("sender")
     assert insist(later, own, 3, [b"d"]) == FENCED
     assert stream(site)[1:] == ["a", "b", "c"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/kafkajs-retry-reorders-records.md")
+def test_a_send_that_sleeps_through_the_probe_is_not_overtaken(stack: ExitStack, folder: Path) -> None:
+    """A proxy has lost the first attempt at "b". Its number goes to "c", and "b" wakes only after that is saved."""
+    site = Site(stack, folder)
+    first, second = site.bare("sender"), site.bare("sender")
+    own = first.new_id()
+    assert attempt(first, own, 0, [b"a"]) == 0
+    insist(second, own, 1, [b"c"])
+    insist(second, own, 2, [b"b"])
+    assert stream(site) != ["a", "c", "b"]
 
 
 def test_no_other_send_gets_the_number_of_one_that_is_to_come_again(stack, folder):

@@ -10,11 +10,14 @@ import socket
 import subprocess
 import sys
 import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
 
 import grpc
 import pytest
 import scree
-from conftest import PATIENCE_S, PROGRAMS, eventually, run_scree, start
+from conftest import PATIENCE_S, PROGRAMS, PlainMesh, eventually, run_scree, start
 from scree.scree_pb2 import PollRequest, PollResponse
 from test_handovers import PlainReader, first_position, kill, send
 
@@ -350,7 +353,31 @@ def test_a_restart_of_the_receiver_gives_a_lone_gateway_no_line_twice(plant, sta
     assert [mark[:2] for mark in (folder / "acts").read_text().split()] == ["1:", "2:", "3:"]
 
 
-def displace_unseen(plant, stack, folder, read):
+@pytest.mark.parametrize("kill_it", [os.kill, os.killpg])
+def test_a_child_and_all_that_it_has_started_die_with_a_read_that_is_killed(
+    plant: PlainMesh, stack: ExitStack, kill_it: Callable[[int, int], None]
+) -> None:
+    send(plant, 1)
+    script = "trap '' HUP TERM; read -r mark _; (echo began >&2; sleep 10; echo acted >&2) & wait"
+    words = command(plant, *EXCLUSIVE, "--follow", "--exec", "sh", "-c", script)
+    read = start(stack, words, stderr=subprocess.PIPE, start_new_session=True)
+    assert b"began\n" in read.stderr
+    kill_it(read.pid, signal.SIGKILL)
+    assert b"acted" not in read.stderr.read()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lines-go-stale-in-a-pipe.md")
+def test_no_command_goes_stale_in_the_pipe_of_a_read_that_is_stopped(plant: PlainMesh, stack: ExitStack) -> None:
+    read = follow(stack, plant, "--json")
+    send_commands_that_expire(plant, valid_for=3, count=1)
+    await_line(read.stdout)
+    read.send_signal(signal.SIGSTOP)
+    stack.callback(read.send_signal, signal.SIGCONT)
+    time.sleep(3.5)
+    assert not select.select([read.stdout], [], [], 0)[0] or json.loads(read.stdout.readline())["stale"]
+
+
+def displace_unseen(plant: PlainMesh, stack: ExitStack, folder: Path, read: subprocess.Popen[bytes]) -> None:
     """A successor takes over from the frozen read and dies. The receiver is restored, and gets a further command."""
     disk = plant.path("receiver", "")
     eventually(lambda: run_scree("status", "--at", plant.sender_admin).returncode == 0)
@@ -374,8 +401,8 @@ def displace_unseen(plant, stack, folder, read):
 @pytest.mark.parametrize("batch", ["1", "7"])
 @pytest.mark.parametrize("is_refused", [True, False])
 def test_a_child_gets_nothing_past_a_line_that_an_unseen_successor_may_have_fenced(
-    plant, stack, folder, batch, is_refused
-):
+    plant: PlainMesh, stack: ExitStack, folder: Path, batch: str, is_refused: bool
+) -> None:
     send(plant, 1)
     script = f"""read -r first _; echo has "$first" >&2
 (until [ -e {folder}/go ]; do sleep 0.1; kill -0 $$ || exit; done; {"exit" if is_refused else "true"}; echo "$first") &
@@ -384,7 +411,7 @@ while read -r mark _; do echo has "$mark" >&2; echo "$mark"; done; touch {folder
         words = command(plant, *EXCLUSIVE, "--follow", "--batch", batch, "--exec", "sh", "-c", script)
         read = start(stack, words, stderr=said)
 
-    def had():
+    def had() -> list[str]:
         return [line[4:6] for line in (folder / "said").read_text().splitlines() if line.startswith("has")]
 
     eventually(had)
@@ -402,7 +429,7 @@ while read -r mark _; do echo has "$mark" >&2; echo "$mark"; done; touch {folder
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restored-receiver-has-two-holders.md")
-def test_nor_does_a_pipeline(plant, stack, folder):
+def test_nor_does_a_pipeline(plant: PlainMesh, stack: ExitStack, folder: Path) -> None:
     send(plant, 1)
     read = follow(stack, plant, *EXCLUSIVE)
     read.stdout.readline()

@@ -5,28 +5,22 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: **4 losses, 7 wrong answers and 5 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+Worst first: **3 losses, 3 wrong answers and 4 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
 
 What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
 
 | kind | bug | test | next |
 |---|---|---|---|
-| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover; the libraries repeat instead, and `--exec` waits, but [a pipeline does not](../attacking-the-receivers-fixes.md) |
-| loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | **none** that fails | mended [within parity's reach](../local-parity.md) |
-| loss | [a salvage takes rot in a data folder's last batch for a torn write](salvage-passes-over-damage.md) | **none** | the anchor has that batch too |
-| loss | [the newest evidence, and a key's after its 32nd, go with a single sender's machine](evidence-goes-with-the-senders-disk.md) | **none** | the receiver has the rest |
-| wrong | [a send of kafkajs that sleeps through the probe is reordered](kafkajs-retry-reorders-records.md) | **none** | a bound in time; only refusing kafkajs would be proof |
-| wrong | [a Kafka group's second choice of a start can skip](../kafka-asks-or-refuses.md#groups), if it is over 10 s late or the receiver restarts | **none** | a bound in time |
-| wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | **none** | bookmarks close it |
-| wrong | [a line that a filter holds, or that a killed or stopped read leaves in its pipe, goes out of date](lines-go-stale-in-a-pipe.md) | **none** | the read takes back all others |
-| wrong | [after SIGKILL of a read, the program of `--exec` works on beside the standby](../answering-for-each-line.md) | **none**; by reading | other signals are passed on |
-| wrong | [rot is called lost while its parity gives read errors](../local-parity.md) | **none** | the next retry ends it |
-| wrong | [unproven files beyond the limits are pruned early, or said to be copied when they are not](../unproven-files.md) | **none** | not tried |
-| security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | **none** that fails | [a bound in time](../asking-at-each-start.md), and the answers are not signed |
-| security | [a hung mount under a TLS file blocks all later revocations](../attacking-the-senders-fixes.md#lesser-finds-not-mended) | **none**; by reading | a named pipe is refused |
-| security | [a fork of 0.4.0 stays if it was taken before the upgrade, and can pass by hand](fork-without-digests-revives-a-key.md) | **none** | other forks are refused |
+| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py`, and `test_nor_does_a_pipeline` | no disk knows of the takeover; the libraries repeat instead, and `--exec` waits, but [a pipeline does not](../attacking-the-receivers-fixes.md) |
+| loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | `nor_does_it_without_one` | mended [within parity's reach](../local-parity.md), and by `scree scan` |
+| loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | `so_do_those_that_it_has_listed_before...` | the receiver has the rest; an exclusion cannot wait for a path |
+| wrong | [a send of kafkajs that sleeps through the probe is reordered](kafkajs-retry-reorders-records.md) | `test_a_send_that_sleeps_through_the_probe...` | a bound in time; only refusing kafkajs would be proof |
+| wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | `a_plain_producer_that_asks_anew...` | bookmarks close it |
+| wrong | [a line that a filter holds, or that a killed or stopped read leaves in its pipe, goes out of date](lines-go-stale-in-a-pipe.md) | `test_no_command_goes_stale_in_the_pipe_of_a_read_that_is_stopped` | the read takes back all others |
+| security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), and the answers are not signed |
+| security | [a fork of 0.4.0 stays if it was taken before the upgrade, and can pass by hand](fork-without-digests-revives-a-key.md) | `nor_does_one_whose_charter_overwrites...` | other forks are refused |
 | security | [a resumed or misled relay keeps a withdrawn key for 31 rounds](../resting-and-proving.md); **new with the resting calls** | **none** | mend or revert the rests; the watch for a step of the clock is untested too |
-| security | [`checksums` confirms guesses at pruned messages](../comparing-repeats.md); **new with a fix** | **none** | not tried |
+| security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
 | stop | [replaced members elect if a config goes back too](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | [a limit of the design](../../docs/promises.md#limits-of-screes-design); what they accept can be salvaged |
@@ -43,6 +37,7 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | stop | [a backup that is too old to be checked stops both ends](../../docs/known-issues.md#recovery) | `a_true_backup_that_is_too_old_to_judge_stops_nothing` | nothing in it can tell |
 | stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md) | named in each | traced; lifting either would admit a real restore or twin |
 | small | [a corrupt neighbour adds 20 s to a start](../asking-at-each-start.md); **new with a fix** | **none** | |
+| small | [a dead branch can be called unproven](../unproven-files.md#the-cost) if pruning cannot wait for its backfill; **new with a fix** | **none**; by reading | it was deleted unasked before |
 | small | [files that were moved out at a follower stay "unproven" at the far end](../unproven-files.md) | **none** | its next session ends it |
 | small | [droppers are suspected late, and a thief of its key can get a relay suspected](../accused-and-witnesses.md) | `every_such_dropper_is_suspected_by_its_fourth_drop` | partly mended |
 | small | the status does not name a provider whose relays are all dark | **none** | not tried |

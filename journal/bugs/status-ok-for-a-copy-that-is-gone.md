@@ -31,3 +31,6 @@ Rot beyond those 256 MiB, or after the scan has passed, still goes with a good s
 read, so no status can rule that out. Reading all of a long log would only narrow it, and keep the status from 0 for hours after each restart.
 So sealed files now have [parity](../local-parity.md), which makes such a file a copy all the same. `recovery/parity.rs` tests that.
 Damage beyond the parity, or in the open file, is still unknown to the status until the scan comes by.
+
+`scree scan` has an end read its whole log on demand, and the runbooks call for it. Making that a part of `scree drain` was rejected without being built: a drain is given the
+sender's address alone, and an evacuation cannot wait days for a long log. `nor_does_it_without_one` in `recovery/parity.rs` is expected to fail.

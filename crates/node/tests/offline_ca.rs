@@ -253,6 +253,18 @@ fn a_fork_of_issues_without_digests_brings_no_key_back() {
     }
 }
 
+/// The withdrawal came by hand, and a fork's charter is copied over it. See `journal/bugs/fork-without-digests-revives-a-key.md`.
+#[test]
+#[should_panic(expected = "the withdrawn key is back")]
+fn nor_does_one_whose_charter_overwrites_the_only_trace_of_the_withdrawal() {
+    let (dirs, mut rng) = twins();
+    let [office, backup] = dirs.each_ref().map(TempDir::path);
+    issue_undigested(office, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
+    (0..2).for_each(|_| _ = issue_undigested(backup, |_| {}));
+    Standing::resolve(receivers_file(office), ChangeLog::default()).unwrap();
+    assert!(Standing::resolve(receivers_file(backup), ChangeLog::default()).is_err(), "the withdrawn key is back");
+}
+
 #[test]
 fn an_undo_of_a_new_key_without_a_digest_is_no_fork_and_can_be_signed_again() {
     // Serial 2 has the sender's new key as its next one.

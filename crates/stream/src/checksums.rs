@@ -28,6 +28,8 @@ pub struct RecentChecksums {
 struct Tail {
     end: Count,
     writer_epoch: Option<WriterEpoch>,
+    /// No checksum is of a run that ends before this position.
+    since: u64,
     /// The last is that of `end`.
     checksums: VecDeque<u128>,
 }
@@ -62,6 +64,7 @@ impl RecentChecksums {
         let before = (end.seq + 1 - checksums.len() as u64, checksums[0]);
         if tail.checksums.pop_back().map(|last| (tail.end.seq, last)) != Some(before) {
             tail.checksums.clear();
+            tail.since = end.position;
         }
         let new = &checksums[checksums.len().saturating_sub(CHECKSUMS_PER_NAME_MAX)..];
         tail.keep_last(CHECKSUMS_PER_NAME_MAX - new.len());
@@ -71,6 +74,14 @@ impl RecentChecksums {
         if self.weight > capacity || self.names.len() > capacity / SHARE_MIN {
             self.shrink_to(capacity / 4 * 3);
         }
+    }
+
+    /// Forgets each name that may have a checksum from up to `position`. Says whether there was any.
+    pub fn forget_through(&mut self, position: u64) -> bool {
+        let forgotten = self.names.extract_if(.., |_, tail| tail.since <= position);
+        let weight: usize = forgotten.map(|(_, tail)| NAME_WEIGHT + tail.checksums.len()).sum();
+        self.weight -= weight;
+        weight > 0
     }
 
     fn shrink_to(&mut self, capacity: usize) {

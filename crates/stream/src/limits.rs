@@ -95,6 +95,8 @@ pub const SCRUB_LISTED_FILES: usize = 500;
 pub const SCRUB_OPENED_FILES: usize = 1024;
 /// It also reads this much at the top rate, which takes 3 s, before the log counts as a copy.
 pub const SCRUB_PROOF_BYTES: usize = 256 << 20;
+/// Of one step of `scree scan`. Each reads its first file from the start, and must end within a minute.
+pub const SCAN_BYTES: usize = 256 << 20;
 /// A pass stores its place after this many tendings, so that restarts do not keep it from the end of a long log.
 pub const SCRUB_PLACE_SLICES: u32 = 30;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.

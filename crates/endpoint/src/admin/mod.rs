@@ -1,5 +1,6 @@
-//! The operator's view of an endpoint, over HTTP. Only `group`, `intake`, `membership`, `offsets`, `salvage` and `vouch` change anything.
+//! The operator's view of an endpoint, over HTTP. Only `files`, `group`, `intake`, `membership`, `offsets` and `salvage` change anything.
 
+mod files;
 mod group;
 mod intake;
 mod membership;
@@ -8,7 +9,6 @@ mod pace;
 mod page;
 mod relays;
 pub mod salvage;
-mod vouch;
 
 use std::sync::Arc;
 
@@ -59,6 +59,7 @@ POST /group/excuse/NAME      lets a group that waits for that member go on witho
 POST /group/overrule[/STOP], /group/allow-plain-clients   what `scree reinstate --at` sends
 POST /intake/close, /intake/open                          what `scree drain` sends to the sender
 PUT /salvage                                              what `scree salvage` sends to the sender
+PUT /scan/FIRST/LAST                                      what `scree scan` sends
 PUT /vouch/FIRST/LAST                                     what `scree vouch` sends
 ";
 
@@ -121,7 +122,7 @@ impl<R: Role> Admin<R> {
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
             .merge(group::routes(self.driver.clone(), self.watch.clone()))
-            .merge(vouch::routes(store, self.driver.clone()))
+            .merge(files::routes(store, self.driver.clone()))
             .fallback((StatusCode::NOT_FOUND, INDEX))
             .with_state(Arc::new(self));
         pace::limit(routes.merge(membership::routes(publisher)).merge(offsets::routes(coordinator)))

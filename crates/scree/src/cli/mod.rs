@@ -30,6 +30,7 @@ mod read;
 mod readers;
 mod reinstate;
 mod salvage;
+mod scan;
 mod send;
 mod status;
 mod tls;
@@ -84,6 +85,8 @@ pub enum Command {
     Reinstate(reinstate::Reinstate),
     /// Copy an endpoint's data folder while it runs, or verify such a copy
     Backup(backup::Backup),
+    /// Have one end read its whole log now, before the other end's disk is given up
+    Scan(scan::Scan),
     /// List accepted messages that the stream went on without, and submit them
     Salvage(salvage::Salvage),
     /// Take the files that the status calls unproven for the stream's own
@@ -92,6 +95,9 @@ pub enum Command {
     Send(send::Send),
     /// Print the stream
     Read(read::Read),
+    /// Kill a process group once standard input ends. `read --exec` runs it
+    #[command(hide = true)]
+    Ward(read::Ward),
     /// Say how far a named reader has processed the stream, which lets the endpoints prune it
     Confirm(readers::Confirm),
     /// End the refusal of a named reader that claimed a message that the stream lacks
@@ -139,10 +145,12 @@ impl Command {
             Command::Relay(node) => node.run_relay(),
             Command::Reinstate(reinstate) => reinstate.run(),
             Command::Backup(backup) => backup.run(),
+            Command::Scan(scan) => scan.run(),
             Command::Salvage(salvage) => salvage.run(),
             Command::Vouch(vouch) => vouch.run(),
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),
+            Command::Ward(ward) => ward.run(),
             Command::Confirm(confirm) => run_client(confirm.run()),
             Command::ResetReader(reset) => run_client(reset.run()),
             Command::Offsets(offsets) => offsets.run(),

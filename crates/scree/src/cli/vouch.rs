@@ -28,7 +28,8 @@ impl Vouch {
             if !vouched.is_empty() {
                 let spans = vouched.iter().map(|it| format!("{} to {}", it.first, it.last)).join(", ");
                 return outln!(
-                    "The {node}'s files of positions {spans} count from now on, and are copied to the others."
+                    "The {node}'s files of positions {spans} count from now on. What is beyond the retention's limits is \
+                     pruned, and only the rest is copied to the others."
                 );
             }
         }

@@ -280,6 +280,8 @@ fn a_new_disk_never_shortens_a_readers_lag() {
     mesh.configure_stream(|stream| stream.reader_lag_seconds = 2);
     mesh.start_all();
     mesh.succeed("send", "a\nb\nc\n");
+    // The finding also stands while the lag is not known yet.
+    wait_until("the reader is late", || mesh.status("receiver")["readers"][0]["lag_s"].as_f64() > Some(2.0));
     mesh.await_findings("receiver", &["reader_lags"]);
     crate::storage::replace_disk(&mut mesh, "receiver");
     wait_until("the lag is known again", || {

@@ -159,6 +159,16 @@ async fn run_plain(mesh: &Mesh, first_seq: u64, letters: &str) -> Result<u64, Co
     Ok(saved)
 }
 
+/// The question has the bytes of the other program's. See `journal/comparing-repeats.md`.
+#[tokio::test]
+#[should_panic(expected = "another's message passes for its own")]
+async fn a_plain_producer_that_asks_anew_after_a_conflict_is_not_told_that_its_message_is_saved() {
+    let mesh = Mesh::running();
+    mesh.succeed("send", "caught up\n");
+    assert_eq!([run_plain(&mesh, 1, "a").await, run_plain(&mesh, 1, "x").await], [Ok(1), Err(Code::AlreadyExists)]);
+    assert_ne!(run_plain(&mesh, 1, "").await, Ok(1), "another's message passes for its own");
+}
+
 /// Its producer may have numbered them by a displaced sender's counts.
 #[tokio::test]
 async fn a_plain_call_that_begins_with_other_messages_under_used_numbers_is_not_told_that_they_are_saved() {

@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -318,4 +320,20 @@ fn nor_is_a_receiver_that_can_call_no_relay() {
     mesh.configure("receiver", |config| config.neighbours.clear());
     mesh.hang_up("receiver", "reloaded");
     mesh.await_ok(&["sender"]);
+}
+
+#[test]
+fn a_scan_has_rot_in_the_open_file_mended_before_the_other_disk_is_replaced() {
+    let mut mesh = Mesh::running();
+    ["first\n", "open breaker\n", "last\n"].iter().for_each(|line| drop(mesh.succeed("send", line)));
+    mesh.await_ok(&["receiver"]);
+    let rot = |path: PathBuf| {
+        let offset = fs::read(&path).ok()?.windows(7).position(|it| it == b"breaker")?;
+        fs::File::options().write(true).open(path).and_then(|it| it.write_all_at(b"x", offset as u64)).ok()
+    };
+    assert!(fs::read_dir(mesh.path("receiver/data")).unwrap().filter_map(|it| rot(it.unwrap().path())).count() > 0);
+    let scan = format!("scan {}", mesh.at(&["receiver"]));
+    wait_until("it finds no damage", || mesh.run(&scan, "").status.success());
+    crate::storage::replace_disk(&mut mesh, "sender");
+    assert_eq!(mesh.succeed("read", ""), "first\nopen breaker\nlast\n");
 }

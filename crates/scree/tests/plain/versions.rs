@@ -465,6 +465,22 @@ fn they_outlast_its_whole_machine_too() {
     assert!(mesh.get_bytes("sender", &path) == (200, evidence));
 }
 
+/// See `journal/bugs/evidence-goes-with-the-senders-disk.md`.
+#[test]
+#[should_panic(expected = "the evidence is lost")]
+fn so_do_those_that_it_has_listed_before_they_could_cross() {
+    let mut mesh = Mesh::init();
+    let (path, evidence) = convict(&mesh, "r0");
+    mesh.start("sender");
+    assert!(mesh.get_bytes("sender", &path) == (200, evidence.clone()));
+    mesh.kill("sender");
+    ["data", "config.anchor"].iter().for_each(|it| fs::remove_dir_all(mesh.path("sender").join(it)).unwrap());
+    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    mesh.start_all();
+    mesh.succeed("send", "from the new machine\n");
+    assert!(mesh.get_bytes("receiver", &path) == (200, evidence), "the evidence is lost");
+}
+
 #[test]
 fn every_member_of_the_receiver_has_the_evidence_of_a_group() {
     let mut mesh = Mesh::init_with_members(3);

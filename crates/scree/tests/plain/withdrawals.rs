@@ -253,6 +253,18 @@ fn a_member_that_is_deployed_afresh_takes_no_part_while_it_trusts_a_withdrawn_ke
 
 #[test]
 fn an_endpoint_that_is_restored_whole_takes_nothing_under_a_key_that_a_slow_neighbour_knows_to_be_retired() {
+    restore_beside_a_thief(|_| thread::sleep(SILENCE_WAIT / 2));
+}
+
+/// See `journal/bugs/restored-endpoint-trusts-a-retired-key.md`.
+#[test]
+#[should_panic(expected = "the retired key has counted")]
+fn nor_if_that_neighbour_is_silent_for_longer() {
+    restore_beside_a_thief(|mesh| wait_until("the thief gets in", || mesh.status("receiver")["synced_through"] == 2));
+}
+
+/// The one neighbour that knows of the thief's retirement is silent during `silence`.
+fn restore_beside_a_thief(silence: impl FnOnce(&Mesh)) {
     let mut mesh = enrolled_mesh("tcp");
     mesh.succeed("send", "first\n");
     ["sender", "r2", "r3", "receiver"].into_iter().for_each(|node| mesh.kill(node));
@@ -262,7 +274,8 @@ fn an_endpoint_that_is_restored_whole_takes_nothing_under_a_key_that_a_slow_neig
     member(&mesh, "replace sender --key spare.pub");
     mesh.run(&publish(&mesh, "receiver", "--force --wait 0"), "");
     wait_until("r1 has it", || mesh.log("r1").contains("took a published change"));
-    mesh.kill("receiver");
+    // Or r0 would tell the thief's path.
+    ["receiver", "r0"].into_iter().for_each(|node| mesh.kill(node));
     fs::remove_dir_all(mesh.path("receiver")).unwrap();
     fs::rename(mesh.path("backup"), mesh.path("receiver")).unwrap();
 
@@ -271,12 +284,12 @@ fn an_endpoint_that_is_restored_whole_takes_nothing_under_a_key_that_a_slow_neig
     let mut thief = Process::start(&mesh, "send");
     thief.feed("under the retired key\n");
     mesh.start("receiver");
-    thread::sleep(SILENCE_WAIT / 2);
+    silence(&mesh);
     mesh.signal("r1", Signal::CONT);
     wait_until("it has the change", || mesh.status("receiver")["charter_serial"] == 2);
     // What the thief has sent meanwhile is let in only after the change.
     thread::sleep(SILENCE_WAIT);
-    assert_eq!(mesh.status("receiver")["synced_through"], 1);
+    assert_eq!(mesh.status("receiver")["synced_through"], 1, "the retired key has counted");
 }
 
 #[test]

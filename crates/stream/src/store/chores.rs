@@ -196,10 +196,16 @@ impl Chores {
         self.is_overtaken = store.lone().is_some_and(|lone| lone.is_overtaken());
         let is_current = tend.consent.is_some() && !self.is_overtaken;
         let is_full = reserve.take_was_full();
+        // Nothing is backfilled below the far end's low watermark, and a full disk cannot wait for a backfill.
+        let mut unobtainable = tend.unobtainable.clone();
+        unobtainable.insert(Span::new(1, watermarks.of(self.role)));
+        if is_full && tend.consent.is_some() {
+            unobtainable.insert(Span::new(1, self.expired(self.limits, tend.saved_position, true)));
+        }
         let outcomes = [
             checkpointed,
             reserve.spend_on(|| lock(&store.0.extents).keep_released()),
-            reserve.spend_on(|| lock(&store.0.extents).keep_spared(self.watermark(), &tend.unobtainable)),
+            reserve.spend_on(|| lock(&store.0.extents).keep_spared(self.watermark(), &unobtainable)),
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(1, needless)),
             reserve.spend_on(|| self.prune(store, &tend, needless, is_full)),
@@ -235,7 +241,9 @@ impl Chores {
         let (own, receivers) =
             (let_go(self.limits, is_full), let_go(consent.receivers_limits, is_full && self.role == Role::Receiver));
         let unwanted = receivers.max(self.memory.watermarks().receiver);
+        let undecided = lock(&store.0.extents).undecided(self.watermark()).at_or_after(0);
         let due = own.min(needless).min(if consent.is_receiver_short { unwanted } else { u64::MAX });
+        let due = undecided.map_or(due, |files| due.min(files.first - 1));
         // Whatever kept these from the receiver may pass. Their files stay, and hold up no others.
         // Only a file that is unwanted as a whole raises the receiver's low watermark.
         let wanted = self.log.files_in(Span::new(unwanted, unwanted + 1)).into_iter().filter(|it| it.1.last > unwanted);
@@ -248,7 +256,9 @@ impl Chores {
             self.log.partly_read().iter().for_each(|file| owed.insert(file));
         }
         lock(&store.0.extents).spared().iter().for_each(|untied| owed.insert(untied));
-        let mut checksums = store.pruned_checksums().begin_pruning(is_full);
+        let keep_age = self.limits.keep_age().filter(|_| self.role == Role::Sender);
+        let aged_through = keep_age.map_or(0, |age| self.ages.older_than(age));
+        let mut checksums = store.pruned_checksums().begin_pruning(is_full, aged_through);
         while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
             if last > consent.through {
                 self.prunable_through = due;

@@ -1,6 +1,8 @@
 //! What a sender keeps of the messages that it prunes, so that their repeats can still be compared.
 //!
 //! No answer depends on having it: without it such a repeat is refused. So pruning goes on whatever fails here.
+//!
+//! Two neighbouring checksums let anybody test a guess at the message between them, so none outlasts `keep_seconds`.
 
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -29,6 +31,7 @@ pub struct PrunedChecksums {
 pub struct Pruning<'a> {
     kept: &'a PrunedChecksums,
     is_full: bool,
+    expired_through: u64,
     base: Option<Arc<Base>>,
     bytes_read: usize,
 }
@@ -50,8 +53,14 @@ impl PrunedChecksums {
         self.load().as_ref()?.checksums.get(producer, seq)
     }
 
-    pub fn begin_pruning(&self, is_full: bool) -> Pruning<'_> {
-        Pruning { kept: self, is_full, base: None, bytes_read: 0 }
+    /// Nothing stays of the messages up to `expired_through`.
+    pub fn begin_pruning(&self, is_full: bool, expired_through: u64) -> Pruning<'_> {
+        if expired_through > 0
+            && let Some(loaded) = self.load().as_mut()
+        {
+            loaded.is_synced &= !loaded.checksums.forget_through(expired_through);
+        }
+        Pruning { kept: self, is_full, expired_through, base: None, bytes_read: 0 }
     }
 
     /// Gives how many bytes it has read of the file that ends at `last`, and whether they had anything to keep.
@@ -104,7 +113,9 @@ impl PrunedChecksums {
 impl Pruning<'_> {
     /// Precedes the removal of the file that ends at `last`. Says whether that may go now, or must wait for the next tending.
     pub fn take_from_file(&mut self, last: u64, base: impl FnOnce() -> Arc<Base>) -> bool {
-        if self.bytes_read >= PRUNED_BYTES_PER_TENDING {
+        if last <= self.expired_through {
+            return true;
+        } else if self.bytes_read >= PRUNED_BYTES_PER_TENDING {
             return self.is_full;
         }
         let (bytes, has_changed) = self.kept.read_file(last, self.base.get_or_insert_with(base));
@@ -119,7 +130,7 @@ impl Pruning<'_> {
 
 impl Drop for Pruning<'_> {
     fn drop(&mut self) {
-        if self.base.is_some() {
+        if self.base.is_some() || self.expired_through > 0 {
             self.kept.sync();
         }
     }

@@ -3,10 +3,11 @@
 use std::io;
 
 use scree_log::{BadFile, Cursor, Log, OpenFiles, Span, Spans};
+use serde::Serialize;
 
 use crate::limits::{
-    SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTED_FILES, SCRUB_LISTING, SCRUB_OPENED_FILES, SCRUB_PLACE_SLICES,
-    SCRUB_PROOF_BYTES, SCRUB_REST, SCRUB_SMALL_FILES,
+    SCAN_BYTES, SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTED_FILES, SCRUB_LISTING, SCRUB_OPENED_FILES,
+    SCRUB_PLACE_SLICES, SCRUB_PROOF_BYTES, SCRUB_REST, SCRUB_SMALL_FILES,
 };
 
 /// Its cursor notes any damage in the log's index.
@@ -113,24 +114,45 @@ impl Scrubber {
         Ok(Scrubbed::SmallFilesAreDue)
     }
 
-    /// Gives the position to go on from, unless the log has ended.
     fn read(&mut self, span: Span, bytes_max: usize) -> io::Result<Option<u64>> {
-        let (mut bytes, damaged) = (0, self.log.damaged());
-        self.cursor.seek(span.first);
-        while bytes < bytes_max && self.cursor.position() <= span.last {
-            if let Some(record) = self.cursor.read()? {
-                bytes += record.body.len();
-            } else if let Some(held) = self.log.held().at_or_after(self.cursor.position()) {
-                self.cursor.seek(held.first.max(self.cursor.position()));
-                // While all reads fail, one slice would otherwise take the whole log for damaged.
-                if self.log.damaged() != damaged {
-                    break;
-                }
-            } else {
-                return Ok(None);
-            }
-        }
-        self.cursor.rest();
-        Ok(Some(self.cursor.position()))
+        read_slice(&self.log, &mut self.cursor, span, bytes_max)
     }
+}
+
+/// One step of a pass that an operator has ordered.
+#[derive(Serialize)]
+pub struct Scanned {
+    /// The position to go on from, unless all has been read.
+    pub next: Option<u64>,
+    /// All that this folder is known to lack through damage by now.
+    pub damaged: Spans,
+}
+
+impl Scanned {
+    /// Reads from the device, at its full speed.
+    pub(super) fn of(log: &Log, span: Span) -> io::Result<Scanned> {
+        let next = read_slice(log, &mut Cursor::uncached(log, span.first), span, SCAN_BYTES)?;
+        Ok(Scanned { next: next.filter(|&next| next <= span.last), damaged: log.unmended() })
+    }
+}
+
+/// Gives the position to go on from, unless the log has ended.
+fn read_slice(log: &Log, cursor: &mut Cursor, span: Span, bytes_max: usize) -> io::Result<Option<u64>> {
+    let (mut bytes, damaged) = (0, log.damaged());
+    cursor.seek(span.first);
+    while bytes < bytes_max && cursor.position() <= span.last {
+        if let Some(record) = cursor.read()? {
+            bytes += record.body.len();
+        } else if let Some(held) = log.held().at_or_after(cursor.position()) {
+            cursor.seek(held.first.max(cursor.position()));
+            // While all reads fail, one slice would otherwise take the whole log for damaged.
+            if log.damaged() != damaged {
+                break;
+            }
+        } else {
+            return Ok(None);
+        }
+    }
+    cursor.rest();
+    Ok(Some(cursor.position()))
 }

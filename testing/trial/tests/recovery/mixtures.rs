@@ -274,6 +274,31 @@ fn files_that_are_put_back_are_proven_from_below_the_low_watermark_too() -> Outc
     Ok(())
 }
 
+/// It is beyond the retention's limits from the start.
+#[test]
+fn nor_is_it_pruned_before_every_disk_has_been_asked() -> Outcome {
+    for seed in 0..4 {
+        let world = &mut quiet_world(seed, settings());
+        save_each(world, "true", 1..=5)?;
+        let backup = SimDisk::default();
+        copy(&world.receiver.disk, &backup, |name| !name.starts_with("00000000000000000001-"));
+        strip_history(&backup);
+        save_each(world, "true", 6..=6)?;
+        copy(&world.receiver.disk, &backup, |name| name.starts_with("checkpoint"));
+        save_each(world, "true", 7..=8)?;
+        world.settings.keep_bytes = Some(0);
+        restore_the_last_copy(world, backup)?;
+        for seq in 9..=12 {
+            assert_eq!(sender(world).handle_submit("p", seq, &[[7; 2000]]), None);
+            world.run_for(A_WHILE)?;
+        }
+        let report = receiver(world).report();
+        assert!(report.unproven.iter().eq([Span::new(2, 5)]) && report.pruned_through > 8, "{report:?}");
+        assert!((2..=5).all(|position| world.receiver.disk.records().any(|it| it.span.contains(position))));
+    }
+    Ok(())
+}
+
 /// Gives a folder that has all files.
 fn restore_5_between_two_gaps(world: &mut World) -> Result<SimDisk, scree_trial::clients::Violation> {
     save_each(world, "true", 1..=5)?;

@@ -27,6 +27,38 @@ fn rot_that_no_scan_has_found_loses_nothing_with_the_other_ends_disk() -> Outcom
     Ok(())
 }
 
+/// A sealed file of the receiver's is zeroed as a whole, and the sender's disk goes once both ends say that it may.
+fn zero_a_file_and_replace_the_other_disk(scans: bool) -> Outcome {
+    // The parity of such small files would be a whole copy.
+    let world = &mut world()?;
+    let disk = world.receiver.disk.clone();
+    let file = disk.open(&disk.list().unwrap().into_iter().find(|name| name.ends_with(".log")).unwrap()).unwrap();
+    file.write_at(0, &vec![0; file.size().unwrap() as usize]).and_then(|()| file.sync()).unwrap();
+    if scans {
+        let scan = |first| world.receiver.process.as_ref().unwrap().store.scan(Span::new(first, u64::MAX)).unwrap();
+        let last = std::iter::successors(Some(scan(1)), |step| step.next.map(scan)).last().unwrap();
+        assert!(!last.damaged.is_empty());
+    }
+    world.run_for(Duration::from_secs(1))?;
+    world.run_until("two copies", |world| world.is_healthy())?;
+    restart_sender_on(world, SimDisk::default());
+    world.run_for(A_WHILE)?;
+    assert!(world.reports().into_iter().flatten().all(|report| report.lost.is_empty()), "messages are lost");
+    read_again(world, false)
+}
+
+#[test]
+fn damage_beyond_the_parity_loses_nothing_with_the_other_ends_disk_after_a_scan() -> Outcome {
+    zero_a_file_and_replace_the_other_disk(true)
+}
+
+/// See `journal/bugs/status-ok-for-a-copy-that-is-gone.md`.
+#[test]
+#[should_panic(expected = "messages are lost")]
+fn nor_does_it_without_one() {
+    zero_a_file_and_replace_the_other_disk(false).unwrap();
+}
+
 #[test]
 fn the_files_of_an_earlier_version_get_parity_and_outlast_rot_in_what_the_sender_has_pruned() -> Outcome {
     let world = &mut world()?;

@@ -87,6 +87,34 @@ fn repeats_whose_checksums_are_gone_are_refused_whatever_they_hold() -> Outcome 
     Ok(())
 }
 
+/// They would confirm a guess at a message. One is pruned by its age, and the other earlier, by the log's size.
+#[test]
+fn no_checksum_of_a_message_outlasts_keep_seconds() -> Outcome {
+    const KEEP: Duration = Duration::from_secs(120);
+    for is_pruned_early in [false, true] {
+        let world = &mut world_with_guests(Settings { keep_seconds: Some(KEEP.as_secs()), ..settings() })?;
+        assert_eq!(send(world, "open", 1..=9), None);
+        if is_pruned_early {
+            prune(world)?;
+            assert_eq!(send(world, "close", 2..=2), Some(Reason::Conflict));
+        }
+        world.run_for(2 * KEEP)?;
+        restart(world)?;
+        assert_eq!(["open", "close"].map(|word| send(world, word, 2..=2)), [Some(Reason::Unverifiable); 2]);
+    }
+    Ok(())
+}
+
+/// See `journal/comparing-repeats.md`.
+#[test]
+#[should_panic(expected = "a guess is confirmed")]
+fn nor_does_a_names_last_one() {
+    let world = &mut world_with_guests(Settings { keep_seconds: Some(0), ..settings() }).unwrap();
+    assert_eq!(send(world, "open", 1..=1), None);
+    prune(world).unwrap();
+    assert_eq!(send(world, "open", 1..=1), send(world, "close", 1..=1), "a guess is confirmed");
+}
+
 /// A restore that is copied over the folder leaves the register there.
 #[test]
 fn checksums_of_a_history_that_was_rolled_back_count_for_nothing() -> Outcome {

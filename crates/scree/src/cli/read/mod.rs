@@ -6,6 +6,7 @@ mod format;
 mod pipe;
 mod program;
 mod signals;
+mod warden;
 
 use std::ffi::OsString;
 use std::time::{Duration, Instant};
@@ -20,6 +21,7 @@ use tonic::Status;
 use self::delivery::Delivery;
 use self::pipe::Output;
 use self::program::Program;
+pub use self::warden::Ward;
 use super::place::Place;
 use super::tls::TlsOptions;
 use super::{say, values, whole_lines};

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 
 use super::signals::{catch, end_by};
+use super::warden::Warden;
 use super::{Read, refused};
 use crate::cli::place::Place;
 use crate::cli::say;
@@ -74,6 +75,7 @@ impl Program {
         let (answers, (done, to_confirm)) = (Answers::default(), watch::channel(opening));
         let group =
             child.id().and_then(|id| id.try_into().ok()).map(Pid::from_raw).expect("it has not been waited for");
+        let warden = Warden::start(group).context("cannot start the process that ends the program with this one")?;
         // No signal reaches that group by itself. The lease lasts until the exit, or a standby would work beside it.
         let debt = answers.clone();
         catch(move |signal| {
@@ -84,6 +86,7 @@ impl Program {
         let supervision = tokio::spawn(async move {
             let work = async {
                 let outcome = supervise(child, group, &debt, done, time_limit).await;
+                drop(warden);
                 debt.end();
                 outcome
             };

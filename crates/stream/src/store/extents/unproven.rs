@@ -34,12 +34,16 @@ impl VerifiedExtents {
         if self.is_chain_unread { self.loose_spans() } else { unclimbed }
     }
 
-    /// Precedes each rise of the low watermark. Pruning spares a hidden file once no other disk has its positions, and from the
-    /// first if it is of format 1 or 2, since then no backfill has begun. Any other is most likely a dead branch.
+    /// Precedes each rise of the low watermark. Pruning spares a hidden file once no backfill will bring its positions, and
+    /// from the first if it is of format 1 or 2, since then none has begun.
     pub fn keep_spared(&mut self, watermark: u64, unobtainable: &Spans) -> io::Result<()> {
-        let untied = self.untied(watermark);
-        let undecided = after(&untied, self.old_through()).without(unobtainable).without(&self.spared());
-        self.stamps.keep_spared(&untied.without(&undecided))
+        let undecided = self.undecided(watermark).without(unobtainable);
+        self.stamps.keep_spared(&self.untied(watermark).without(&undecided))
+    }
+
+    /// The hidden files that are not spared yet. Pruning waits until a backfill has replaced them, or has failed to.
+    pub fn undecided(&self, watermark: u64) -> Spans {
+        after(&self.untied(watermark), self.old_through()).without(&self.spared())
     }
 
     pub fn spared(&self) -> Spans {
