@@ -5,7 +5,7 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: **3 losses, 3 wrong answers and 4 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+Worst first: **3 losses, 3 wrong answers and 3 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
 
 What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
 
@@ -19,7 +19,6 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | wrong | [a line that a filter holds, or that a killed or stopped read leaves in its pipe, goes out of date](lines-go-stale-in-a-pipe.md) | `test_no_command_goes_stale_in_the_pipe_of_a_read_that_is_stopped` | the read takes back all others |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), and the answers are not signed |
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade, and can pass by hand](fork-without-digests-revives-a-key.md) | `nor_does_one_whose_charter_overwrites...` | other forks are refused |
-| security | [a resumed or misled relay keeps a withdrawn key for 31 rounds](../resting-and-proving.md); **new with the resting calls** | **none** | mend or revert the rests; the watch for a step of the clock is untested too |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
