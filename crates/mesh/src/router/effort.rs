@@ -4,6 +4,9 @@
 //! of them. So the search gives way to two signs: a full line at this endpoint, and floods that are answered late.
 //! A flood takes the quickest way there is, so relays that only hold packets back cannot make it late beside an honest path.
 //!
+//! A vast mesh can hardly ever afford a flood, so there any late answer brakes the trials. A gang can bring those about, so
+//! the brake ends by the clock, and the trials then have a turn that no answer shortens.
+//!
 //! Silence is no such sign. It may be an outage, whose end only a flood finds soon.
 
 use super::tuning::*;
@@ -22,6 +25,10 @@ pub struct Effort {
     judged_as_of: f64,
     /// The quickest answer of late. The links' own times may all have been taken while their nodes were starved.
     quickest: f64,
+    /// The mesh is too large to be flooded unless the stream stalls for long.
+    pub lacks_floods: bool,
+    /// How long ago a late answer last braked the trials there.
+    since_brake: f64,
 }
 
 /// A packet was delivered.
@@ -45,6 +52,8 @@ impl Default for Effort {
             suspect_until: 0.0,
             judged_as_of: 0.0,
             quickest: f64::INFINITY,
+            lacks_floods: false,
+            since_brake: f64::INFINITY,
         }
     }
 }
@@ -53,6 +62,12 @@ impl Effort {
     /// The share of their usual dials that relays are asked for.
     pub fn for_dials(&self) -> f64 {
         self.by_line.min(self.by_answers).min(if self.is_vain { STARVED_EFFORT_MAX } else { 1.0 })
+    }
+
+    /// The share of the search's new paths that is tried.
+    pub fn for_trials(&self) -> f64 {
+        let released = ((self.since_brake - BRAKE_HOLD) / BRAKE_RISE).clamp(0.0, 1.0);
+        self.for_dials().min(STARVED_EFFORT_MIN.powf(1.0 - released))
     }
 
     /// A full line stops floods only while it is full. Neither data nor a flood has been answered for `silence`.
@@ -64,6 +79,7 @@ impl Effort {
         let doublings = elapsed / if is_line_full { -ROUND_MAX / 2.0 } else { SHORT_MEMORY };
         self.by_line = (self.by_line * doublings.exp2()).clamp(EFFORT_MIN, 1.0);
         self.by_answers = (self.by_answers * (elapsed / LONG_MEMORY).exp2()).min(1.0);
+        self.since_brake += elapsed;
         self.quickest *= (elapsed / LONG_MEMORY).exp2();
     }
 
@@ -76,6 +92,7 @@ impl Effort {
     /// An end was away, which explains the signs.
     pub fn forget_stall(&mut self, now: f64) {
         (self.by_answers, self.flooded_at, self.suspect_until, self.is_vain) = (1.0, now, 0.0, false);
+        self.since_brake = f64::INFINITY;
     }
 
     pub fn handle_answer(&mut self, now: f64, Answer { sent_at, is_flood, took, base, for_links }: Answer) {
@@ -83,6 +100,9 @@ impl Effort {
         let due = STARVED_RTTS * base.min(self.quickest + STARVED_DETOUR) + STARVED_WAIT;
         let is_late = took > due;
         self.is_vain &= is_late;
+        if is_late && self.lacks_floods && self.since_brake > BRAKE_PERIOD {
+            self.since_brake = 0.0;
+        }
         // The flood that ends an outage has waited for its links, and shows nothing of the nodes.
         if is_flood && is_late && took - for_links <= due {
             return;
@@ -125,6 +145,22 @@ mod tests {
         assert_eq!(effort_after(&[late_flood, late_data, flood, late_data]), STARVED_EFFORT_MAX);
         assert_eq!(effort_after(&[late_flood, late_data, late_data]), STARVED_EFFORT_MIN);
         assert_eq!(effort_after(&[late_flood, flood, flood, flood]), 1.0);
+    }
+
+    #[test]
+    fn where_no_flood_can_be_afforded_late_answers_brake_the_trials_but_leave_them_a_third() {
+        for gap_ms in [1, 700, 3100] {
+            let mut effort = Effort { lacks_floods: true, ..Effort::default() };
+            let step = |ms: u32| {
+                let answer = Answer { sent_at: ms.into(), is_flood: false, took: 400.0, base: 10.0, for_links: 0.0 };
+                ms.is_multiple_of(gap_ms).then(|| effort.handle_answer(answer.sent_at + answer.took, answer));
+                effort.advance(1.0, false);
+                effort.for_trials()
+            };
+            let shares = Vec::from_iter((0..30_000).map(step));
+            assert_eq!(shares[1000], STARVED_EFFORT_MIN);
+            assert!(shares.windows(3001).all(|period| period.iter().sum::<f64>() > 1000.0), "every {gap_ms} ms");
+        }
     }
 
     #[test]
