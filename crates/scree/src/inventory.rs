@@ -9,6 +9,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use scree_base::{Label, Labels, NodeId};
+use scree_mesh::limits::END_LINKS_MAX;
 use scree_node::input;
 use scree_node::membership::topology_file::TopologyFile;
 use serde::Deserialize;
@@ -16,8 +17,6 @@ use serde::Deserialize;
 const COLUMNS: [&str; 5] = ["name", "role", "address", "region", "provider"];
 /// What spreadsheets save with, by their language.
 const DELIMITERS: [u8; 3] = *b"\t;,";
-/// More would cost an endpoint connections, and add no path that it uses.
-const END_LINKS_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct Inventory {
@@ -136,19 +135,23 @@ impl Inventory {
         Ok(route.iter().map(|regions| relays().filter(|&relay| regions.contains(region(relay))).collect()).collect())
     }
 
-    /// One relay of each provider in each region, then a second of each, and so on.
+    /// One relay of each provider in each region, then a second of each, and so on. Each provider's machines take turns
+    /// likewise.
     fn mix(&self, relays: &[NodeId]) -> Vec<NodeId> {
-        let mut counts = BTreeMap::new();
-        let ranked = relays.iter().map(|relay| {
-            let Label { region, provider, .. } = &self.labels.0[relay];
-            (*counts.entry((region, provider)).and_modify(|count| *count += 1).or_insert(0), *relay)
-        });
-        ranked.sorted().map(|(_, relay)| relay).collect()
+        let group = |relay| (&self.labels.0[&relay].region, &self.labels.0[&relay].provider);
+        in_turns(&in_turns(relays, |relay| (group(relay), &self.hosts[&relay])), group)
     }
 
     fn by_provider(&self, relays: &[NodeId]) -> BTreeMap<&str, Vec<NodeId>> {
         BTreeMap::from_iter(relays.iter().copied().into_group_map_by(|relay| self.labels.0[relay].provider.as_str()))
     }
+}
+
+/// The first of each group, then the second of each, and so on.
+fn in_turns<G: Ord>(relays: &[NodeId], group: impl Fn(NodeId) -> G) -> Vec<NodeId> {
+    let mut counts = BTreeMap::new();
+    let rank = |&relay: &NodeId| (*counts.entry(group(relay)).and_modify(|count| *count += 1).or_insert(0), relay);
+    relays.iter().map(rank).sorted().map(|(_, relay)| relay).collect()
 }
 
 /// Each relay of the longer list with one of the shorter, in turn.

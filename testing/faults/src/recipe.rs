@@ -42,8 +42,13 @@ impl Recipe {
 
     /// A calm mesh whose every link joins two machines.
     pub fn across(seed: u64, spread: Spread, load: Load) -> Recipe {
+        Recipe::across_with_doors(seed, spread, Spread::DOORS, load)
+    }
+
+    /// The same with so many neighbours at each end, or all that its rank has.
+    pub fn across_with_doors(seed: u64, spread: Spread, doors: usize, load: Load) -> Recipe {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        Recipe::on(spread.draw(&mut rng), rng, load)
+        Recipe::on(spread.draw(doors, &mut rng), rng, load)
     }
 
     fn on(plan: Plan, rng: ChaCha8Rng, load: Load) -> Recipe {

@@ -13,8 +13,6 @@ const RANKS: u32 = 5;
 /// With those that others make to it, a relay has 31 links on average.
 const LINKS_ONWARD: usize = 12;
 const LINKS_SIDEWAYS: usize = 6;
-/// How many relays each endpoint is linked to.
-const DOORS: usize = 32;
 
 /// The relays are dealt to the machines in turn, so that those with nearby numbers do not share a machine and its line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +24,9 @@ pub struct Spread {
 impl Spread {
     /// A link within a rank needs two machines there.
     pub const MESH_MACHINES_MIN: u32 = 2 * RANKS;
+
+    /// How many relays each endpoint is linked to in the main job.
+    pub const DOORS: usize = 32;
 
     /// The numbers of its relays.
     pub fn share(self, machine: u32) -> impl ExactSizeIterator<Item = u32> {
@@ -43,7 +44,7 @@ impl Spread {
 
     /// Machines are joined by lines, as sites are by cables. Each relay has one link on each of its machine's lines,
     /// to a random relay at the far end. So a machine has about 32 others to talk to, however many there are.
-    pub(crate) fn draw(self, rng: &mut impl Rng) -> Plan {
+    pub(crate) fn draw(self, doors: usize, rng: &mut impl Rng) -> Plan {
         assert!((Spread::MESH_MACHINES_MIN..=self.relays).contains(&self.machines), "too few machines or relays");
         let machines_of = |rank| rank * self.machines / RANKS..(rank + 1) * self.machines / RANKS;
         let mut links = Vec::new();
@@ -57,7 +58,7 @@ impl Spread {
         let mut links: Vec<_> = links.into_iter().map(|(a, b)| (NodeId::relay(a), NodeId::relay(b))).collect();
         for (end, machines) in [(NodeId::SENDER, machines_of(0)), (NodeId::RECEIVER, machines_of(RANKS - 1))] {
             let rank: Vec<u32> = machines.flat_map(|machine| self.share(machine)).collect();
-            links.extend(rank.choose_multiple(rng, DOORS).map(|&door| (end, NodeId::relay(door))));
+            links.extend(rank.choose_multiple(rng, doors).map(|&door| (end, NodeId::relay(door))));
         }
         Plan::new(self.relays, links.into_iter().map(|(a, b)| (a, b, rng.random_range(METRO_TICKS))))
     }
@@ -103,7 +104,7 @@ mod tests {
     fn links_join_machines_and_the_endpoints_are_six_apart() {
         for machines in [10, 13, 60] {
             let spread = Spread { relays: 200 * machines + 7, machines };
-            let plan = spread.draw(&mut ChaCha8Rng::seed_from_u64(machines.into()));
+            let plan = spread.draw(Spread::DOORS, &mut ChaCha8Rng::seed_from_u64(machines.into()));
             let links = plan.topology().links;
             let machine = |node: NodeId| node.is_relay().then(|| spread.machine_of(node.index() as u32 - 2));
             assert!(links.iter().all(|&(a, b)| machine(a) != machine(b)));

@@ -30,6 +30,16 @@ fn most_relays_sleep_through_a_start_and_a_stream() {
 }
 
 #[test]
+fn each_of_an_ends_128_neighbours_is_planned_with() {
+    let recipe = Recipe::across_with_doors(1, Spread { relays: RELAYS, machines: 15 }, 128, Load::steady(1.0, 200.0));
+    let doors = recipe.topology().neighbours()[..2].concat();
+    let mut simulation = simulate(recipe);
+    simulation.run_until(1.0);
+    let planned = Vec::from_iter(simulation.survey().unwrap().relays.into_iter().map(|survey| survey.relay));
+    assert_eq!(doors.iter().filter(|door| planned.contains(door)).count(), 256);
+}
+
+#[test]
 fn the_stream_outlives_every_relay_of_the_valley_but_its_doors() {
     let neighbours = recipe(4.0).topology().neighbours();
     let mut simulation = simulate(recipe(4.0));

@@ -10,7 +10,7 @@ use scree_base::NodeId;
 
 use super::graph::{GOAL, Graph};
 use super::tuning::*;
-use crate::limits::{FLOOD_LINKS_MAX, WORKING_LINKS_MAX, WORKING_NODES_MAX};
+use crate::limits::{END_LINKS_MAX, FLOOD_LINKS_MAX, WORKING_LINKS_MAX, WORKING_NODES_MAX};
 
 #[derive(Debug)]
 pub struct Topology {
@@ -80,7 +80,7 @@ impl Topology {
         let exists = |node: &NodeId| node.index() < self.neighbours.len();
         let reached = reached.iter().copied().filter(exists).take(REACHED_MAX).collect_vec();
         // Every path passes the endpoints' neighbours, so a bad one that was left out would soon be back, with a clean record.
-        let at_ends = self.ends.into_iter().flat_map(|end| self.peers(end).take(FLOOD_LINKS_MAX));
+        let at_ends = self.ends.into_iter().flat_map(|end| self.peers(end).take(END_LINKS_MAX));
         // The search's trials of the last draw's relays may still be under way.
         let on_trial = self.newest.iter().copied().filter(|_| !reached.is_empty());
         let kept = chain!(self.ends, at_ends, reached.iter().copied(), on_trial, relays.iter().copied().filter(exists));
@@ -111,7 +111,7 @@ impl Topology {
         self.newest = nodes[kept_count..].iter().copied().take(NEW_NODES).collect();
         for &node in &nodes {
             let peers = self.peers(node).filter(|peer| is_in[peer.index()]).collect_vec();
-            let count = if node.is_relay() { DRAWN_LINKS } else { FLOOD_LINKS_MAX };
+            let count = if node.is_relay() { DRAWN_LINKS } else { END_LINKS_MAX };
             if peers.len() <= count {
                 links.extend(peers.into_iter().map(|peer| (node, peer)));
                 continue;

@@ -9,6 +9,7 @@ use petgraph::algo::{dinics, dominators};
 use petgraph::graph::{DiGraph, EdgeIndex, NodeIndex};
 use petgraph::visit::{Bfs, EdgeRef};
 use scree_base::{Labels, NodeId, Topology};
+use scree_mesh::limits::{END_LINKS_MAX, WORKING_NODES_MAX};
 
 use super::outages::Outage;
 
@@ -26,7 +27,18 @@ pub fn strength(topology: &Topology, labels: &Labels) -> Result<String> {
         ("regions", Outage::find(topology, labels, |label| &label.region)),
     ];
     let outages = outages.into_iter().filter_map(|(what, outage)| Some(format!("{what} that must fall: {}", outage?)));
-    Ok([paths].into_iter().chain(outages).join("\n"))
+    Ok([paths].into_iter().chain(outages).chain(advice(topology)).join("\n"))
+}
+
+/// Among more relays than an end plans with, its own neighbours are what runs out when machines are lost.
+fn advice(topology: &Topology) -> Option<String> {
+    let count = |end| topology.links.iter().filter(|&&(a, b)| a == end || b == end).count();
+    let fewest = count(NodeId::SENDER).min(count(NodeId::RECEIVER));
+    (topology.node_count() > WORKING_NODES_MAX && fewest < END_LINKS_MAX).then(|| {
+        format!(
+            "advice: an end has only {fewest} neighbours. Give each {END_LINKS_MAX}, on as many machines as you can"
+        )
+    })
 }
 
 #[derive(Debug, PartialEq, Eq)]

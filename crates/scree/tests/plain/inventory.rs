@@ -60,7 +60,7 @@ fn the_links_proposed_for_600_relays_outlast_all_providers_but_one() {
     let rows = ends.chain((0..600).map(relay)).join("\n");
     fs::write(mesh.path("all.csv"), format!("name,role,address,region,provider\n{rows}")).unwrap();
     for (route, paths, regions) in
-        [("--route g0,g1,g2,g3,g4", 25, 1), ("--route g0+g1,g2+g3+g4 --links 1", 64, 2), ("", 64, 5)]
+        [("--route g0,g1,g2,g3,g4", 25, 1), ("--route g0+g1,g2+g3+g4 --links 1", 100, 2), ("", 128, 5)]
     {
         let said = mesh.succeed(&format!("plan all.csv {route}"), "");
         let expected = [format!("paths: {paths}\n"), format!("regions that must fall: {regions} (")];
@@ -69,6 +69,23 @@ fn the_links_proposed_for_600_relays_outlast_all_providers_but_one() {
             "{said}"
         );
     }
+}
+
+#[test]
+fn the_ends_of_a_vast_mesh_get_128_neighbours_on_all_machines_or_are_advised_to() {
+    let mesh = Mesh::empty("tcp");
+    let relay = |n: usize| format!("n{n},relay,10.0.0.{},{},p", n / 100, if n < 100 { "near" } else { "far" });
+    let rows = (0..1100).map(relay).join("\n");
+    let inventory = format!("name,role,address,region,provider\ns,sender,h,,\nr,receiver,h,,\n{rows}");
+    assert!(
+        plan(&mesh, &inventory, "--route near,far").contains("advice: an end has only 100 neighbours. Give each 128")
+    );
+
+    assert!(!plan(&mesh, &inventory, "--dir site").contains("advice"));
+    let file: serde_json::Value = serde_json::from_slice(&fs::read(mesh.path("site/topology.json")).unwrap()).unwrap();
+    let links = file["links"].as_array().unwrap().iter().filter(|link| link[0] == "sender");
+    let machines = links.map(|link| file["hosts"][link[1].as_str().unwrap()].to_string()).collect_vec();
+    assert_eq!((machines.len(), machines.iter().unique().count()), (128, 11));
 }
 
 #[test]
