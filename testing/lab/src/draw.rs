@@ -1,10 +1,11 @@
 //! Writes the main job for many machines, as a workload folder.
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use scree_faults::{Attack, Load, Members, Recipe, Spread, write_topology};
+use scree_faults::{Attack, Blow, Load, Members, Reaper, Recipe, Spread, write_topology};
 
 const RELAYS_PER_MACHINE: u32 = 200;
 /// Each relay changes sides about this often.
@@ -20,6 +21,12 @@ pub struct Args {
     /// [default: 200 a machine]
     #[arg(long)]
     relays: Option<u32>,
+    /// Of each end. However many there are, only eight are sure to stay honest.
+    #[arg(long, default_value_t = Spread::DOORS)]
+    neighbours: usize,
+    /// Halfway through, freezes so many of the busiest machines until the load ends.
+    #[arg(long, value_name = "MACHINES")]
+    lose_machines: Option<usize>,
     /// Of each end: 1, 3 or 5.
     #[arg(long, default_value = "1")]
     members: Members,
@@ -42,8 +49,14 @@ pub struct Args {
 pub fn write(args: &Args) -> Result<()> {
     let relays = args.relays.unwrap_or(args.machines * RELAYS_PER_MACHINE);
     ensure!(relays >= args.machines, "each machine needs a relay");
-    let recipe =
-        Recipe::across(args.seed, Spread { relays, machines: args.machines }, Load::steady(args.seconds, args.rate));
+    ensure!(args.neighbours > 0, "each end needs a neighbour");
+    let reaper = args.lose_machines.map(|count| {
+        let (every_s, machines) = (args.seconds / 2.0, NonZeroUsize::new(args.machines as usize));
+        Reaper { every_s, count, machines, blow: Blow::Pause, down_s: every_s - Reaper::WATCH_S }
+    });
+    let load = Load { reaper, ..Load::steady(args.seconds, args.rate) };
+    let spread = Spread { relays, machines: args.machines };
+    let recipe = Recipe::across_with_doors(args.seed, spread, args.neighbours, load);
     if args.topology_only {
         fs::create_dir_all(&args.out)?;
         return Ok(write_topology(&args.out, recipe.topology(), args.members)?);

@@ -74,6 +74,19 @@ impl<E: Ends> Simulation<E> {
         faults.iter().flatten().for_each(|fault| self.apply(fault));
     }
 
+    pub(super) fn watch(&mut self) {
+        let relays = self.nodes().filter(|node| node.is_relay());
+        self.payload_at_last_watch = relays.map(|relay| (relay, self.network.traffic(relay).payload_bytes)).collect();
+    }
+
+    pub(super) fn reap(&mut self) {
+        let Some(reaper) = self.load.reaper else { return };
+        let since = |&(relay, before): &(NodeId, u64)| (relay, self.network.traffic(relay).payload_bytes - before);
+        let [blow, cure] = reaper.strike(self.payload_at_last_watch.iter().map(since));
+        self.apply(&blow);
+        self.schedule((self.now - time_at(0.0)).as_secs_f64() + reaper.down_s, cure);
+    }
+
     fn apply_to_node(&mut self, fault: &Fault, node: NodeId) {
         let running = self.processes[node.index()].is_some();
         if !node.is_relay() {

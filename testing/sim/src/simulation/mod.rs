@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use scree_attack::Corruptible;
 use scree_base::{Charter, Instant, NodeId, Verified};
-use scree_faults::{ByNode, Disk, Hunter, Load, Members, Roles, Schedule, Shape, Timed, Workload};
+use scree_faults::{ByNode, Disk, Hunter, Load, Members, Reaper, Roles, Schedule, Shape, Timed, Workload};
 use scree_mesh::{Machine, Settings, Survey};
 
 use self::papers::Papers;
@@ -103,6 +103,8 @@ pub struct Simulation<E> {
     faults: Vec<Timed>,
     /// Of relays, by [`NodeId::index`].
     payload_at_last_hunt: Vec<u64>,
+    /// As the reaper last began to watch.
+    payload_at_last_watch: Vec<(NodeId, u64)>,
     /// When each node was last corrupt, dead or paused, if it is none of these now.
     unsound_until: ByNode<Duration>,
     score: Score,
@@ -120,6 +122,8 @@ enum Entry {
     Fault(usize),
     NextHop(NodeId),
     Hunt,
+    Watch,
+    Reap,
     Load,
 }
 
@@ -157,6 +161,7 @@ impl<E: Ends> Simulation<E> {
             faults: Vec::new(),
             sender_time: Duration::ZERO,
             payload_at_last_hunt: vec![0; node_count],
+            payload_at_last_watch: Vec::new(),
             unsound_until: ByNode::new(node_count, |_| Duration::ZERO),
             decisions: Decisions::default(),
             scheduled_seen_at: None,
@@ -295,6 +300,10 @@ impl<E: Ends> Simulation<E> {
                 self.agenda.add(time_at(at), Entry::Hunt);
             }
         }
+        for at in self.load.reaper.iter().flat_map(|reaper| self.load.turns_s(reaper.every_s)) {
+            self.agenda.add(time_at(at - Reaper::WATCH_S), Entry::Watch);
+            self.agenda.add(time_at(at), Entry::Reap);
+        }
         self.agenda.add(LEAD_IN, Entry::Load);
     }
 
@@ -303,6 +312,8 @@ impl<E: Ends> Simulation<E> {
             Entry::Fault(number) => self.play(&self.faults[number].clone()),
             Entry::NextHop(node) => self.finish_stopping(node),
             Entry::Hunt => self.hunt(),
+            Entry::Watch => self.watch(),
+            Entry::Reap => self.reap(),
             Entry::Load => self.offer_load(),
         }
     }

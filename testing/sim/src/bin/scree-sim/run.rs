@@ -131,9 +131,6 @@ impl Run {
     fn workload(&self) -> Result<Workload> {
         let mut workload = Workload::read(&self.workload)?;
         let load = &mut workload.load;
-        if load.reaper.is_some() {
-            eprintln!("The reaper is left out: only the lab plays it.");
-        }
         load.seconds = self.seconds.map_or(load.seconds, |seconds| seconds.min(load.seconds));
         load.warmup_s = load.warmup_s.min(load.seconds / 2.0);
         if let Some(rate) = self.rate {
