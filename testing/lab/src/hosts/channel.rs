@@ -43,6 +43,7 @@ pub struct Reply {
     pub incarnation: u64,
     pub clock_ns: u64,
     pub failure: Option<String>,
+    /// Those that are [news](super::told), or all if usage is wanted too.
     pub counts: Option<Vec<(NodeId, NodeReport)>>,
     pub usage: Option<MachineUsage>,
 }

@@ -1,5 +1,6 @@
 //! The injector's line to one host. It has a thread of its own, so that a host that is cut off holds up no other.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
@@ -33,7 +34,7 @@ pub struct News {
     /// Its share has ended, and is not merely cut off. Another that is started in its place has none of the faults so
     /// far.
     pub has_ended: bool,
-    pub counts: Vec<(NodeId, NodeReport)>,
+    pub counts: BTreeMap<NodeId, NodeReport>,
     pub usage: Option<MachineUsage>,
     pub failure: Option<String>,
     /// Why it is not in touch.
@@ -69,7 +70,7 @@ struct Worker {
     /// Of a host that may be started again: the events whose effect it then needs anew, with their times.
     lasting: Option<Vec<(Duration, Vec<Fault>)>>,
     /// What its earlier incarnations had counted.
-    counted_before: Vec<(NodeId, NodeReport)>,
+    counted_before: BTreeMap<NodeId, NodeReport>,
 }
 
 /// The jobs that one exchange with the host serves, apart from their events.
@@ -99,7 +100,7 @@ impl Line {
             acquaintance: None,
             backlog: Vec::new(),
             lasting: may_return.then(Vec::new),
-            counted_before: Vec::new(),
+            counted_before: BTreeMap::new(),
         };
         std::thread::spawn(move || worker.run());
         Line { jobs, news }
@@ -195,7 +196,7 @@ impl Worker {
                 }
             }
             Errand::Counts => round.request.wants_counts = true,
-            Errand::Usage => round.request.wants_usage = true,
+            Errand::Usage => (round.request.wants_counts, round.request.wants_usage) = (true, true),
         }
     }
 
@@ -210,9 +211,9 @@ impl Worker {
         let mut news = lock(&self.news);
         news.failure = news.failure.take().or(failure);
         news.usage = usage.or(news.usage.take());
-        if let Some(mut counts) = counts {
-            counts.iter_mut().zip(&self.counted_before).for_each(|((_, now), (_, before))| now.count_on_from(before));
-            news.counts = counts;
+        for (node, mut report) in counts.into_iter().flatten() {
+            self.counted_before.get(&node).into_iter().for_each(|before| report.count_on_from(before));
+            news.counts.insert(node, report);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ mod line;
 mod list;
 mod secret;
 pub mod share;
+mod told;
 
 use std::path::PathBuf;
 

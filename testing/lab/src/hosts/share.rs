@@ -13,6 +13,7 @@ use scree_faults::{Disk, read_topology};
 use scree_mesh::Settings;
 
 use super::channel::{Channel, Reply, Request};
+use super::told::Told;
 use super::{Files, HostList, Secret};
 use crate::injector::{Boards, Fleet, Order, Storage};
 use crate::usage::MachineUsage;
@@ -125,13 +126,14 @@ impl Desk {
 
     fn converse(&self, socket: TcpStream) -> Result<()> {
         let mut channel = Channel::answer(socket, &self.key, &self.injector)?;
+        let mut told = Told::default();
         loop {
-            let reply = self.reply_to(channel.receive()?)?;
+            let reply = self.reply_to(channel.receive()?, &mut told)?;
             channel.send(&reply)?;
         }
     }
 
-    fn reply_to(&self, request: Request) -> Result<Reply> {
+    fn reply_to(&self, request: Request, told: &mut Told) -> Result<Reply> {
         let mut failure = None;
         for batch in request.batches {
             let (order, outcome) = Order::new(batch.events.into(), Duration::from_nanos(batch.at_ns).min(clock::now()));
@@ -141,7 +143,7 @@ impl Desk {
         Ok(Reply {
             incarnation: self.incarnation,
             failure,
-            counts: request.wants_counts.then(|| self.boards.reports().into_iter().collect()),
+            counts: request.wants_counts.then(|| told.news(self.boards.reports(), request.wants_usage)),
             usage: request.wants_usage.then(|| MachineUsage::measure(&self.boards.reports(), &self.dir)),
             clock_ns: clock::to_nanos(clock::now()),
         })

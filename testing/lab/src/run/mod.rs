@@ -80,8 +80,9 @@ impl Run<'_> {
         self.adversary.undo_everything()?;
         let drain = self.drain()?;
         let headline = self.stage.ledger().close(self.stage.now());
-        self.watch.inspect_nodes()?;
+        // That brings every count up to date.
         self.watch.inspect_machines()?;
+        self.watch.inspect_nodes()?;
         self.reread(&clients);
         self.report(headline, drain)
     }
