@@ -64,10 +64,10 @@ impl Effort {
         self.by_line.min(self.by_answers).min(if self.is_vain { STARVED_EFFORT_MAX } else { 1.0 })
     }
 
-    /// The share of the search's new paths that is tried.
-    pub fn for_trials(&self) -> f64 {
+    /// The share of the most new paths that is tried, where the stream's need calls for the share `wanted`.
+    pub fn for_trials(&self, wanted: f64) -> f64 {
         let released = ((self.since_brake - BRAKE_HOLD) / BRAKE_RISE).clamp(0.0, 1.0);
-        self.for_dials().min(STARVED_EFFORT_MIN.powf(1.0 - released))
+        self.for_dials() * wanted.clamp(EFFORT_MIN, 1.0).min(EFFORT_MIN.powf(1.0 - released))
     }
 
     /// A full line stops floods only while it is full. Neither data nor a flood has been answered for `silence`.
@@ -155,10 +155,10 @@ mod tests {
                 let answer = Answer { sent_at: ms.into(), is_flood: false, took: 400.0, base: 10.0, for_links: 0.0 };
                 ms.is_multiple_of(gap_ms).then(|| effort.handle_answer(answer.sent_at + answer.took, answer));
                 effort.advance(1.0, false);
-                effort.for_trials()
+                effort.for_trials(1.0)
             };
             let shares = Vec::from_iter((0..30_000).map(step));
-            assert_eq!(shares[1000], STARVED_EFFORT_MIN);
+            assert_eq!(shares[1000], EFFORT_MIN);
             assert!(shares.windows(3001).all(|period| period.iter().sum::<f64>() > 1000.0), "every {gap_ms} ms");
         }
     }
