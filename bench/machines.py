@@ -31,11 +31,12 @@ Record = dict[str, Any]
 
 SENDER, RECEIVER, LOAD, FIRST_RELAYS = range(4)
 KEEP_BYTES = 2 << 30
-# `scree-lab draw` leaves so much of a run out of its figures.
+# The most that the lab leaves out of its figures.
 WARMUP_S = 10
 # One relay host in so many may fail to start.
 ABSENT_ONE_IN = 50
-HOSTS_WAIT_S = 90
+# For the relays' hosts, and for the sender's, which starts after them. A run that lacks it must not hold the machines.
+HOSTS_WAIT_S, SENDER_WAIT_S = 90, 180
 # A host's main thread, its listener, and one for each call. Only the injector's call lasts for this long.
 IDLE_THREADS, CALL_S = 2, 5
 GREETING_GAP_S = 5
@@ -94,7 +95,7 @@ class Machine:
 
     def conduct(self) -> Record:
         record: Record = {"flooders": self.edit_job(), "seconds": self.args.seconds}
-        if self.await_hosts([SENDER], self.args.limit):
+        if self.await_hosts([SENDER], SENDER_WAIT_S):
             return record | {"status": 2, "log": "the sender's host is not up"}
         time.sleep(self.args.settle)
         figures = self.work / "figures.json"
@@ -104,11 +105,14 @@ class Machine:
                 if "began_at" not in record and "saved/s" in (self.work / "log").read_text():
                     record["began_at"] = time.time() - 1
                 time.sleep(0.2)
-        record |= {"figures": json.loads(figures.read_text())} if figures.exists() else {}
+        if figures.exists():
+            record["figures"] = json.loads(figures.read_text())
+            for vitals in record["figures"]["vitals"]:
+                del vitals["machines"]
         return record | {"status": child.returncode, "log": (self.work / "log").read_text()}
 
-    def edit_job(self) -> list[str]:
-        """The network's own delay replaces the drawn one. Returns the relays that flood at any time."""
+    def edit_job(self) -> str:
+        """The network's own delay replaces the drawn one. Returns a bitmap of the relays that ever flood."""
         path = self.job / "faults.jsonl"
         events = [json.loads(line) for line in path.read_text().splitlines() if '"do":"shape"' not in line]
         floods = [event for event in events if event.get("as", {}).get("kind") == "flood"]
@@ -116,7 +120,7 @@ class Machine:
             del event["as"]["mbit_s"]
             event["as"] |= {"kind": "drop", "one_in": 1_000_000}
         path.write_text("".join(json.dumps(event) + "\n" for event in events))
-        return sorted({relay for event in floods for relay in event["relays"]})
+        return hex(sum(1 << int(relay[1:]) for relay in {relay for event in floods for relay in event["relays"]}))
 
     def host(self) -> Record:
         # A sender that starts before the others searches for them.
@@ -134,27 +138,29 @@ class Machine:
 
     def watch(self, child: subprocess.Popen[bytes]) -> Record:
         """Samples the machine and its processes for as long as the injector's call lasts."""
+        # The relays must not wait for the sampling.
+        os.nice(10)
         peers = self.peers() if self.args.greet and child.poll() is None else []
         snapshots: list[Record] = []
-        second, call_s, called_at = 0, 0, None
+        second, call_s, was_called = 0, 0, False
+        ends_at = time.monotonic() + SENDER_WAIT_S + self.args.settle + self.args.linger
         with socket.socket(type=socket.SOCK_DGRAM) as bell:
             bell.bind((self.name(self.args.index), self.args.port - 1))
-            while child.poll() is None and (now := time.monotonic()) < self.deadline:
+            while child.poll() is None and (now := time.monotonic()) < min(ends_at, self.deadline):
                 # Asking /proc/net/tcp would walk all of the kernel's sockets.
                 call_s = call_s + 1 if len(os.listdir(f"/proc/{child.pid}/task")) > IDLE_THREADS else 0
-                called_at = now if call_s >= CALL_S else called_at
-                if called_at and now - called_at > self.args.linger:
-                    break
-                if called_at and (not snapshots or time.time() - snapshots[-1]["at"] > SNAPSHOT_GAP_S - 0.5):
+                if call_s >= (1 if was_called else CALL_S):
+                    was_called, ends_at = True, now + self.args.linger
+                if was_called and (not snapshots or time.time() - snapshots[-1]["at"] > SNAPSHOT_GAP_S - 0.5):
                     snapshots.append({"at": time.time(), "machine": counters(), "cpu_ms": cpu_ms(child.pid)})
                 for peer in peers[second % GREETING_GAP_S :: GREETING_GAP_S]:
                     with contextlib.suppress(OSError):
                         bell.sendto(b".", (peer, self.args.port - 1))
                 second += 1
                 time.sleep(1)
-            status = 0 if called_at and child.poll() is None else 2
+            status = 0 if was_called and child.poll() is None else 2
         # The rest would only show the stream being read again, and would take room.
-        return {"status": status, "snapshots": snapshots[: self.args.seconds // SNAPSHOT_GAP_S + 4]}
+        return {"status": status, "snapshots": snapshots[: self.args.seconds // SNAPSHOT_GAP_S + 5]}
 
     def peers(self) -> list[str]:
         """The addresses of the machines that this one has links to."""
@@ -249,7 +255,7 @@ def stream_lines(figures: Record, load_s: int) -> Iterator[str]:
 
 def cpu_lines(load: Record, hosts: dict[int, Record]) -> Iterator[str]:
     """Over the measured part of the load, by the machines' wall clocks."""
-    began_at, flooders = load["began_at"], set(load["flooders"])
+    began_at, flooders = load["began_at"], int(load["flooders"], 16)
     since, until = began_at + min(WARMUP_S, load["seconds"] - 2 * SNAPSHOT_GAP_S), began_at + load["seconds"]
     columns: dict[str, list[float]] = {}
     for index, host in sorted(hosts.items()):
@@ -264,7 +270,8 @@ def cpu_lines(load: Record, hosts: dict[int, Record]) -> Iterator[str]:
             cores, end = growth(first, last, "cpu_ms", nodes) / 1000, "sender" if index == SENDER else "receiver"
             yield f"the {end} took {cores:.1f} cores; {rates['stolen %']:.0f}% of its machine was stolen"
             continue
-        for name, names in ("flooders", nodes & flooders), ("other relays", nodes - flooders), ("lab", {"host"}):
+        floods = {relay for relay in nodes if re.fullmatch(r"r\d+", relay) and flooders >> int(relay[1:]) & 1}
+        for name, names in ("flooders", floods), ("other relays", nodes - floods), ("lab", {"host"}):
             rates[f"{name} %"] = growth(first, last, "cpu_ms", names) / 10
         for name, rate in rates.items():
             columns.setdefault(name, []).append(rate)
