@@ -1,5 +1,6 @@
-//! The operator's view of an endpoint, over HTTP. Only `group`, `intake`, `membership`, `offsets`, `salvage` and `vouch` change anything.
+//! The operator's view of an endpoint, over HTTP. Only `files`, `group`, `intake`, `membership`, `offsets` and `salvage` change anything.
 
+mod files;
 mod group;
 mod intake;
 mod membership;
@@ -10,7 +11,6 @@ mod relays;
 mod salvage;
 pub mod site_status;
 pub mod stream;
-mod vouch;
 
 use std::sync::Arc;
 
@@ -63,9 +63,10 @@ POST /group/excuse/NAME      lets a group that waits for that member go on witho
 POST /group/overrule[/STOP], /group/allow-plain-clients   what `scree reinstate --at` sends
 POST /intake/close, /intake/open                          what `scree drain` sends to the sender
 PUT /salvage                                              what `scree salvage` sends to the sender
+PUT /scan/FIRST/LAST                                      what `scree scan` sends
 PUT /vouch/FIRST/LAST                                     what `scree vouch` sends
 
-/streams/NAME/status, /history, /intake/..., /salvage and /vouch/... are those of one stream
+/streams/NAME/status, /history, /intake/..., /salvage, /scan/... and /vouch/... are those of one stream
 ";
 
 pub struct Admin<R> {

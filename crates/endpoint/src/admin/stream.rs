@@ -11,7 +11,7 @@ use scree_kafka::FrontEnd;
 use tonic::codegen::Service;
 
 use super::salvage::Entrance;
-use super::{intake, vouch};
+use super::{files, intake};
 use crate::driver::Role;
 use crate::hosted::Hosted;
 use crate::intake_switch::IntakeSwitch;
@@ -29,7 +29,7 @@ pub fn routes<R: Role>(
     let routes = Router::new()
         .route("/status", get(async move |query| Json(asked.look(look_of(query)).await)))
         .route("/history", get(async move || Json(watch.history())))
-        .merge(vouch::routes(store.clone(), driver.clone()))
+        .merge(files::routes(store.clone(), driver.clone()))
         .merge(salvage.routes());
     match driver.inspect(|role, _| role.gauge().is_some()) {
         true => routes.merge(intake::routes(move |is_closed| switch.set_closed(is_closed, &ordered))),

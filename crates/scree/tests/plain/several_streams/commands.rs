@@ -1,6 +1,7 @@
 //! The operator's commands cover all streams, or say which one they are about.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use scree_node::folder;
 
@@ -173,4 +174,21 @@ fn an_evacuation_moves_every_stream_and_a_spare_that_lacks_one_is_not_well() {
         save(&mesh, from, name, 2);
         assert_eq!(read(&mesh, to, name).unwrap(), [1, 2].map(|seq| format!("{name} {seq}")));
     }
+}
+
+#[test]
+fn a_scan_finds_damage_in_any_stream() {
+    let mut mesh = running();
+    let scan = format!("scan {}", mesh.at(&["receiver"]));
+    assert_eq!(mesh.succeed(&scan, "").matches("found no damage").count(), 3);
+    save(&mesh, "sender", "history", 2);
+    mesh.kill("sender");
+    let logs = mesh.path("receiver/data/stream-history");
+    for path in folder::list(&logs).unwrap().iter().filter(|name| name.ends_with(".open")).map(|it| logs.join(it)) {
+        if let Some(at) = fs::read(&path).unwrap().windows(9).position(|bytes| bytes == b"history 1") {
+            fs::File::options().write(true).open(path).unwrap().write_all_at(b"rot", at as u64).unwrap();
+        }
+    }
+    mesh.fail(&scan, "", "in the stream history, has damage at positions 1");
+    mesh.succeed(&format!("{scan} --stream main"), "");
 }
