@@ -171,6 +171,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [The new data path on rented machines](new-path-on-machines.md). Both transports, capped and not.
 - [Groups on separate machines](groups-on-machines.md). Real power cuts, partitions and lost machines.
 - [Toward a thousand machines](thousand-machines.md). 20,000 relays on 100 single cores, and why the next step was not taken.
+- [Crowded cores](crowded-cores.md). Fewer frames, a brake on the search, and 128 neighbours against the loss of machines.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
 
 ## Operators and clients
