@@ -90,13 +90,34 @@ machine's `main` then hears. The other streams are then retired, which also ends
 
 **Each stream has its own order to drain,** in its own anchor. A site's drain gives it to all that it sends.
 
+**A full disk.** All streams share one volume unless the config says otherwise, and `keep_bytes` may be left out.
+
+| Option | Why not |
+|---|---|
+| Require `keep_bytes`, and add them up | The quick start and the lab have none, and an unconfirmed reader lifts the limit |
+| A fixed floor under all further streams | They then all stop together, the commands with the telemetry |
+| Close the intake when a probe finds little room | The receiver has no intake, and the stream's own handling of a full disk would go unused |
+| **A floor for each, of `main`'s claim and a 15th of its own size** | Chosen. It needs no stream to know another's size, and is the rule of the clients' quotas |
+
+The floor is a layer under the stream's log that refuses growth with `StorageFull`, and lets the small files through. On a real volume of 400 MB, with
+`main` to keep 100 and a window of 16, a greedy stream stopped at 267 MB (269 with the volume at the sender). A third stream then saved 8 MB, and
+`main` 400. The first rule kept `main`'s margin free even once `main` had grown into it, which would have stopped the third stream then.
+
+**The clients' memory** is shared by the same quotas as between certificates, with the streams as holders: calls, reads and large batches. Fixed eighths
+would have cut `main`'s 16,000 producers to 2,000. Connections and unread frames belong to no stream, and stay shared. The two semaphores for reading
+the log were the process's, so one hung disk would have held every stream's readers. Each stream has its own.
+
+**A status frame's digest has a key.** A site that is resumed from a snapshot of its memory can send other data at the same offsets, and relays could then
+shift the items' bounds so that a producer's payload passes for a status. The ends' agreed secret was the first idea. But there are up to four during a
+rotation, and a status that is only repeated would keep the digest of a retired one. So the key is drawn with the stream, and lies in its `.stream` file.
+It is never changed: whoever has robbed an endpoint keeps it, and still needs such a snapshot, a producer and relays.
+
 ## What is next
 
 1. **Commands beside bulk.** Bound the bulk that has left by what the path delivers in a round trip, or deliver the lanes apart. Then measure the
-   fallback modes, the cost of idle streams, and the full rate.
+   fallback modes, the cost of idle streams, and the full rate. Between real processes on a shared line of 20 Mbit/s, commands beside a burst had a p99 of
+   1,243 and 436 ms in two tries, against 164 and 126 alone.
 2. **Groups.** The carrier ignores a further stream's `Lead`, and a follower's mesh endpoint would keep such a stream's items. Decide how all streams
    get one leader, and bind each connection between members to its stream's id.
 3. **Evidence on the way back.** Only the site `sender` audits, and `mode/absence.rs` expects only that site to miss the other.
-4. **A site that is resumed from a snapshot of its memory** can send other data at the same offsets. An item of a stream is tied to its secret session,
-   but a status frame is not. If relays shift the items' bounds, a producer's payload could pass for one. Key the digest with the ends' shared secret.
-5. A new root key must sign the declarations again. The stops' texts say "sender" for the role. Then tunnels.
+4. The libraries, `send` and `read`, Kafka, and then tunnels.

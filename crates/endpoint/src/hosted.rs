@@ -6,16 +6,17 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use axum::Router;
 use itertools::Itertools;
 use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
+use scree_log::Disk;
 use scree_net::Identity;
 use scree_node::Config;
 use scree_stream::{Endpoint, MAIN, Receiver, Report};
 
 use crate::call_error::{CallError, Cause};
-use crate::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config, stream_file, usual_folders};
+use crate::folders::streams::{left_out_among, refuse_streams_in_groups, stream_config, stream_file, usual_folders};
 use crate::receiving::{Receiving, readers};
 use crate::sending::{Sending, submit};
 use crate::stream::{Site, Stream};
@@ -102,7 +103,7 @@ impl Service {
 
 impl Hosted {
     /// No stream is open yet. Also gives those beside `main` that can be opened.
-    pub fn plan(config: &Config, identity: &Identity) -> Result<(Hosted, Carrier, Vec<Planned>)> {
+    pub fn plan(config: &Config, identity: &Identity, data: &dyn Disk) -> Result<(Hosted, Carrier, Vec<Planned>)> {
         refuse_streams_in_groups(config, &identity.charter)?;
         let (mut slots, mut numbered) = (vec![Slot::new(MAIN)], vec![0]);
         let (mut carrier, mut planned) = (Carrier::default(), Vec::new());
@@ -117,8 +118,9 @@ impl Hosted {
             }
             slots.push(slot);
         }
+        let left_out = left_out_among(config, data.list_unsealed().context("cannot list the data folder")?)?;
         let standing = Mutex::new(Standing { identity: identity.clone(), is_fenced: false });
-        let hosted = Hosted { slots, numbered, left_out: left_out_streams(config)?, far_streams: 0.into(), standing };
+        let hosted = Hosted { slots, numbered, left_out, far_streams: 0.into(), standing };
         Ok((hosted, carrier, planned))
     }
 

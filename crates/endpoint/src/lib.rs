@@ -129,7 +129,7 @@ fn serve<R: Role>(
     service: fn(&Stream<R>, &Site) -> Service,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    let (hosted, carrier, planned) = Hosted::plan(config, &identity)?;
+    let (hosted, carrier, planned) = Hosted::plan(config, &identity, &*disk)?;
     let papers = Papers::new(config, identity.charter.clone(), disk.clone(), anchor.clone())?;
     let mesh = site::mesh::open(config, &identity, network, joining.is_some())?;
     let peers = joining.as_ref().map(|joining| joining.peers.clone());

@@ -54,8 +54,9 @@ impl Floor {
             self.own.keep_bytes.is_some_and(|it| own_log_bytes <= it.saturating_add(spare(&self.own)));
         let for_others = if is_within_limit { 0 } else { own_log_bytes / HELD_PER_FREE_MAX };
         // A limit that the disk could never reach says nothing of what `main` needs.
-        let kept = self.main.keep_bytes.filter(|&bytes| bytes <= self.volume_bytes).unwrap_or(0);
-        let mains = [kept.saturating_sub(main_log_bytes).saturating_add(spare(&self.main)), ring_bytes_max(&self.main)];
+        let kept = self.main.keep_bytes.filter(|&bytes| bytes <= self.volume_bytes);
+        let growth = kept.and_then(|kept| kept.saturating_add(spare(&self.main)).checked_sub(main_log_bytes));
+        let mains = [growth.unwrap_or(spare(&self.main)), ring_bytes_max(&self.main)];
         let mains = mains.into_iter().zip(self.is_mains).filter_map(|(bytes, is_here)| is_here.then_some(bytes));
         self.bytes.store(mains.fold(for_others, u64::saturating_add), Ordering::Relaxed);
     }

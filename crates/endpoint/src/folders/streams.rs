@@ -41,8 +41,12 @@ pub fn usual_folders(config: &Config, name: &str) -> Result<[PathBuf; 2]> {
 
 /// Those that have a folder at this site, and that the config leaves out.
 pub fn left_out_streams(config: &Config) -> Result<BTreeSet<String>> {
-    let endpoint = config.endpoint()?;
-    let names = [folder::list(&endpoint.data)?, folder::list(&anchor_path(config)?)?].concat();
+    left_out_among(config, folder::list(&config.endpoint()?.data)?)
+}
+
+/// The same, by the names in `main`'s data folder, which may take long to list.
+pub fn left_out_among(config: &Config, in_data: Vec<String>) -> Result<BTreeSet<String>> {
+    let (endpoint, names) = (config.endpoint()?, [in_data, folder::list(&anchor_path(config)?)?].concat());
     let streams = names.iter().filter_map(|name| stream_of(name));
     Ok(streams.filter(|&stream| !endpoint.streams.contains_key(stream)).map(str::to_owned).collect())
 }
