@@ -26,10 +26,10 @@ class Tls:
     key: str | Path
 
 
-def connect(address: str | Sequence[str], tls: Tls | None) -> _native.Connection:
+def connect(address: str | Sequence[str], stream: str, tls: Tls | None) -> _native.Connection:
     files = [Path(path).read_bytes() for path in (tls.ca, tls.certificate, tls.key)] if tls else None
     connection = _native.Connection()
-    wait(connection.open(address if isinstance(address, str) else ",".join(address), files))
+    wait(connection.open(address if isinstance(address, str) else ",".join(address), stream, files))
     return connection
 
 

@@ -40,6 +40,7 @@ class Producer:
         tls: Tls | None = None,
         unsaved_max: int = 64 << 10,
         unsaved_bytes_max: int = 64 << 20,
+        stream: str = "main",
     ):
         if first_seq is not None and first_seq < 1:
             raise ValueError("messages are numbered from 1")
@@ -49,7 +50,7 @@ class Producer:
         start = after if first_seq is None else Bookmark(seq=first_seq - 1)
         encoded = None if start is None else start.SerializeToString()
         messages_max, bytes_max = (int(min(limit, sys.maxsize)) for limit in (unsaved_max, unsaved_bytes_max))
-        self._native = _native.Producer(connect(address, tls), name, encoded, messages_max, bytes_max)
+        self._native = _native.Producer(connect(address, stream, tls), name, encoded, messages_max, bytes_max)
 
     @property
     def bookmark(self) -> Bookmark:

@@ -53,6 +53,7 @@ class Reader:
         exclusive: bool = False,
         on_heartbeat: Callable[[Heartbeat], object] | None = None,
         tls: Tls | None = None,
+        stream: str = "main",
     ):
         if from_position is None:
             from_position = 1 if after is None else after.position + 1
@@ -65,7 +66,9 @@ class Reader:
             reader=name,
             exclusive=exclusive,
         )
-        self._native = _native.Reader(connect(address, tls), request.SerializeToString(), on_heartbeat is not None)
+        self._native = _native.Reader(
+            connect(address, stream, tls), request.SerializeToString(), on_heartbeat is not None
+        )
         # Copies of the next messages. The library alone knows which are still to be yielded.
         self._decoded: deque[Message] = deque()
         self._heartbeats = _Heartbeats(self._native, on_heartbeat)

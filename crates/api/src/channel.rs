@@ -21,6 +21,7 @@ use tower::util::{BoxService, Oneshot};
 use tower::{Service, ServiceExt, service_fn};
 
 use crate::address::{Address, BadAddress};
+use crate::chosen_stream::ChosenStream;
 use crate::leader::Leadership;
 use crate::line::{ANSWER_WAIT_MIN, Dialler, Line, PING_GAP};
 use crate::reply::{is_transient, root_cause, screened};
@@ -59,12 +60,20 @@ type Failure = Box<dyn Error + Send + Sync>;
 pub struct Channel {
     bulk: transport::Channel,
     control: transport::Channel,
+    pub(crate) stream: Arc<ChosenStream>,
+}
+
+impl Channel {
+    /// For producers and readers of the stream `name`, over the same connections. Without this they have `main`.
+    pub fn for_stream(self, name: &str) -> Channel {
+        Channel { stream: ChosenStream::new(name).into(), ..self }
+    }
 }
 
 /// All calls then share one connection.
 impl From<transport::Channel> for Channel {
     fn from(channel: transport::Channel) -> Channel {
-        Channel { bulk: channel.clone(), control: channel }
+        Channel { bulk: channel.clone(), control: channel, stream: Arc::default() }
     }
 }
 
@@ -108,7 +117,9 @@ async fn connect_to_list(list: &str, tls: Option<&Tls>, window_bytes: u32) -> Re
     let tls = tls.map(Tls::connector).transpose()?;
     let servers = addresses.into_iter().map(|address| Server::new(address, tls.clone(), window_bytes));
     match &servers.collect::<Result<Vec<_>, _>>()?[..] {
-        [lone] => Ok(Channel { bulk: lone.clone().connect().await?, control: lone.connect_lazily() }),
+        [lone] => {
+            Ok(Channel { bulk: lone.clone().connect().await?, control: lone.connect_lazily(), stream: Arc::default() })
+        }
         members => connect_to_group(members.into()).await,
     }
 }
@@ -131,7 +142,7 @@ async fn connect_to_group(members: Arc<[Server]>) -> Result<Channel, Failure> {
         }
     });
     let [bulk, control] = [connector.clone(), connector].map(|it| endpoint.connect_with_connector_lazy(it));
-    Ok(Channel { bulk, control })
+    Ok(Channel { bulk, control, stream: Arc::default() })
 }
 
 /// A lone endpoint, or one member of a group.

@@ -1,4 +1,4 @@
-//! A reader's short calls. Each has a deadline, and none waits behind messages: see [`Channel`].
+//! A reader's short calls. Each has a deadline, and none waits behind messages: see [`Channel`](crate::Channel).
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -8,10 +8,10 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until, timeout};
 use tonic::{Code, Response, Status};
 
-use crate::reply::{Screened, is_transient};
-use crate::v1::receiver_client::ReceiverClient;
+use crate::reader_client::ReaderClient;
+use crate::reply::is_transient;
 use crate::v1::{Heartbeat, PollRequest};
-use crate::{Channel, HEARTBEAT_MS, LEASE};
+use crate::{HEARTBEAT_MS, LEASE};
 
 /// The receiver itself gives up waiting for its disk sooner.
 pub const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -25,7 +25,7 @@ pub async fn within<T>(wait: Duration, call: impl Future<Output = Result<Respons
 }
 
 /// For a standby. A new lease passes on unless it is renewed soon, which leaves no time to connect.
-pub async fn keep_connected(mut client: ReceiverClient<Screened<Channel>>) -> Infallible {
+pub async fn keep_connected(mut client: ReaderClient) -> Infallible {
     loop {
         within(ANSWER_WAIT_MAX, client.poll(PollRequest::default())).await.ok();
         sleep(LEASE).await;
@@ -40,7 +40,7 @@ pub struct Pulse {
 }
 
 impl Pulse {
-    pub(crate) fn new(mut client: ReceiverClient<Screened<Channel>>, gap_ms: u32) -> Pulse {
+    pub(crate) fn new(mut client: ReaderClient, gap_ms: u32) -> Pulse {
         // The receiver questions the sender only while it is being asked.
         let calls_per_beat = gap_ms.div_ceil(HEARTBEAT_MS);
         let gap = Duration::from_millis((gap_ms / calls_per_beat).max(HEARTBEAT_MS_MIN).into());

@@ -6,12 +6,11 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use crate::Channel;
 use crate::LEASE;
 use crate::control::within;
-use crate::reply::{Screened, is_transient};
+use crate::reader_client::ReaderClient;
+use crate::reply::is_transient;
 use crate::v1::ConfirmRequest;
-use crate::v1::receiver_client::ReceiverClient;
 
 /// Four in a row may fail.
 const RENEWAL_GAP: Duration = Duration::from_millis(250);
@@ -24,7 +23,7 @@ pub(crate) struct Lease {
 
 impl Lease {
     /// The grant may have been under way for any time, so only a renewal makes it certain.
-    pub fn new(mut client: ReceiverClient<Screened<Channel>>, reader: String, token: String) -> Lease {
+    pub fn new(mut client: ReaderClient, reader: String, token: String) -> Lease {
         let request = ConfirmRequest { reader, fencing_token: token, ..ConfirmRequest::default() };
         let now = Instant::now();
         let ((report, certain), mut renewal) = (watch::channel(now..now), JoinSet::new());

@@ -24,6 +24,7 @@
 mod address;
 mod backlog;
 mod channel;
+mod chosen_stream;
 mod control;
 mod flight;
 mod intake;
@@ -34,6 +35,7 @@ mod message;
 mod producer;
 mod progress;
 mod reader;
+mod reader_client;
 mod reply;
 mod silence;
 mod submitter;
@@ -45,6 +47,7 @@ pub use channel::{
     CONNECTION_WINDOW_BYTES, Channel, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with,
     connect_with_window,
 };
+pub use chosen_stream::NO_SUCH_STREAM;
 pub use control::Pulse;
 pub use leader::LEADER_SERVICE;
 pub use lease::{generation_of, is_fenced};
@@ -52,6 +55,7 @@ pub use message::Draft;
 pub use producer::{Producer, dated_name};
 pub use progress::{ProducerError, Progress};
 pub use reader::{Confirmed, Event, Reader, describe};
+pub use reader_client::ReaderClient;
 pub use reply::reason;
 pub use silence::KEEPALIVE_HEADER;
 pub use submitter::Options;

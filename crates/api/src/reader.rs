@@ -10,12 +10,10 @@ use tonic::{Code, Response, Status, Streaming};
 use crate::channel::RETRY_GAP;
 use crate::control::{ANSWER_WAIT_MAX, Pulse, keep_connected, within};
 use crate::lease::{Lease, generation_of, is_fenced};
-use crate::reply::{Screened, is_transient, root_cause, screened};
-use crate::silence::{self, Silence, with_keepalives};
-use crate::v1::receiver_client::ReceiverClient;
-use crate::v1::{
-    ConfirmRequest, DescribeRequest, DescribeResponse, Heartbeat, Message, PollRequest, ReadRequest, ReadResponse,
-};
+use crate::reader_client::ReaderClient;
+use crate::reply::{is_transient, root_cause};
+use crate::silence::{self, Silence};
+use crate::v1::{ConfirmRequest, DescribeResponse, Heartbeat, Message, PollRequest, ReadRequest, ReadResponse};
 use crate::{Channel, END_TRAILER, HEARTBEAT_MS, LEASE};
 
 /// A receiver that loses its whole site can forget a confirmation. A full disk would wait for the next, and the next
@@ -39,7 +37,7 @@ pub struct Reader {
 
 /// One `Read` call after another.
 struct Feed {
-    client: ReceiverClient<Screened<Channel>>,
+    client: ReaderClient,
     /// Its position and its mark move on with each batch. The mark never goes back, so it covers all that it once did.
     request: ReadRequest,
     call: Call,
@@ -85,9 +83,12 @@ pub struct Confirmed(ConfirmRequest);
 
 impl Reader {
     /// An exclusive reader takes all before `from_position` for done, unless `done_through` says otherwise.
+    /// Without a `stream` in the request, it reads [the channel's](Channel::for_stream).
     pub fn new(channel: impl Into<Channel>, mut request: ReadRequest) -> Reader {
         request.done_through.get_or_insert(request.from_position.saturating_sub(1));
-        let client = ReceiverClient::new(screened(channel.into()));
+        let channel: Channel = channel.into();
+        let client =
+            ReaderClient::new(if request.stream.is_empty() { channel } else { channel.for_stream(&request.stream) });
         let feed = Feed {
             client,
             request,
@@ -305,11 +306,13 @@ impl Feed {
                     let is_barren = self.barren_leases >= BARREN_LEASES_MAX;
                     self.barren_leases %= BARREN_LEASES_MAX;
                     let delay = OptionFuture::from(is_barren.then(|| tokio::time::sleep(STANDBYS_TURN)));
-                    Call::Opening(delay.then(async move |_| client.read(with_keepalives(request)).await).boxed())
+                    Call::Opening(delay.then(async move |_| client.read(request).await).boxed())
                 }
                 Call::Opening(opening) => Call::Open(self.silence.open(opening).await?.into()),
                 Call::Open(call) => {
-                    let end = match self.silence.next(call, |it| it.is_keepalive).await? {
+                    let response = self.silence.next(call, |it| it.is_keepalive).await?;
+                    response.iter().try_for_each(|it| self.client.stream.check_echo(&it.stream))?;
+                    let end = match response {
                         Some(response @ ReadResponse { end_position: None, .. }) => return Ok(Some(response)),
                         Some(response) => response.end_position,
                         None => call.trailers().await?.and_then(|it| it.get(END_TRAILER)?.to_str().ok()?.parse().ok()),
@@ -346,7 +349,7 @@ impl Feed {
             after: after.clone(),
             fencing_token: token.into(),
             done_earlier,
-            stream: self.request.stream.clone(),
+            ..ConfirmRequest::default()
         }
     }
 
@@ -367,20 +370,16 @@ impl Feed {
 
 /// Where the stream begins and ends. Waits out any outage, also the sender's.
 pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, Status> {
-    let (mut client, mut warned) = (ReceiverClient::new(screened(channel.into())), None);
+    let (mut client, mut warned) = (ReaderClient::new(channel.into()), None);
     loop {
-        match within(silence::WAIT_MIN, client.describe(DescribeRequest::default())).await {
+        match within(silence::WAIT_MIN, client.describe()).await {
             Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
             outcome => return outcome,
         }
     }
 }
 
-async fn confirm(
-    mut client: ReceiverClient<Screened<Channel>>,
-    request: ConfirmRequest,
-    is_exclusive: bool,
-) -> Result<Confirmed, Status> {
+async fn confirm(mut client: ReaderClient, request: ConfirmRequest, is_exclusive: bool) -> Result<Confirmed, Status> {
     let mut warned = None;
     while let Err(status) = try_confirm(&mut client, &request, is_exclusive).await {
         if !is_transient(&status) || is_fenced(&status) && !request.fencing_token.is_empty() {
@@ -392,11 +391,7 @@ async fn confirm(
 }
 
 /// A displaced reader has nothing to report if its successor confirms that position.
-async fn try_confirm(
-    client: &mut ReceiverClient<Screened<Channel>>,
-    request: &ConfirmRequest,
-    is_exclusive: bool,
-) -> Result<(), Status> {
+async fn try_confirm(client: &mut ReaderClient, request: &ConfirmRequest, is_exclusive: bool) -> Result<(), Status> {
     let refusal = match within(ANSWER_WAIT_MAX, client.confirm(request.clone())).await {
         Err(status) if is_fenced(&status) && is_exclusive => status,
         outcome => return outcome.map(drop),
@@ -414,7 +409,7 @@ async fn try_confirm(
 }
 
 /// A refusal ends it. The read reports that.
-async fn remind(mut client: ReceiverClient<Screened<Channel>>, request: ConfirmRequest) {
+async fn remind(mut client: ReaderClient, request: ConfirmRequest) {
     loop {
         tokio::time::sleep(RECONFIRM_GAP).await;
         let outcome = within(ANSWER_WAIT_MAX, client.confirm(request.clone())).await;

@@ -12,6 +12,7 @@ use tonic::{Code, Status};
 
 use crate::backlog::Backlog;
 use crate::channel::{Channel, RETRY_GAP};
+use crate::chosen_stream::{ChosenStream, NO_SUCH_STREAM};
 use crate::flight::Flight;
 use crate::intake::{Intake, Load};
 use crate::reply::{Screened, is_transient, root_cause, screened};
@@ -51,6 +52,7 @@ impl Default for Options {
 
 pub(crate) struct Submitter {
     client: SenderClient<Screened<Channel>>,
+    stream: Arc<ChosenStream>,
     name: String,
     must_be_new: bool,
     intake: Arc<Intake>,
@@ -83,7 +85,9 @@ impl From<Status> for Interruption {
         match status.code() {
             _ if is_transient(&status) => Interruption::Cut(format!("the sender does not answer: {words}")),
             Code::AlreadyExists => Interruption::Final(ProducerError::Conflict(words)),
-            Code::NotFound => Interruption::Final(ProducerError::Forgotten(words)),
+            Code::NotFound if !words.starts_with(NO_SUCH_STREAM) => {
+                Interruption::Final(ProducerError::Forgotten(words))
+            }
             code => Interruption::Final(ProducerError::Refused(code, words)),
         }
     }
@@ -134,6 +138,7 @@ impl Submitter {
         let (report, progress) =
             watch::channel(Progress { given, saved_through, bookmark: bookmark.clone(), ..Progress::default() });
         let submitter = Submitter {
+            stream: channel.stream.clone(),
             client: SenderClient::new(screened(channel)),
             name,
             must_be_new,
@@ -270,6 +275,8 @@ impl Submitter {
 
     async fn handle_answer(&mut self, answer: Option<SubmitResponse>, call: &mut Call) -> Result<(), Interruption> {
         let mut answer = answer.ok_or_else(|| Status::unavailable("it ended the call"))?;
+        // A call sends no message before its first answer.
+        self.stream.check_echo(&answer.stream)?;
         let passed = answer.bookmark.as_ref().map_or(0, |bookmark| bookmark.seq);
         let placed = answer.positions.iter().map(|run| run.first_seq.saturating_sub(1).saturating_add(run.count)).max();
         if passed.max(answer.verified_through()) > self.backlog.last_seq() || placed > answer.verified_through {
@@ -354,6 +361,7 @@ impl Submitter {
             payloads,
             attributes,
             positions_from,
+            stream: self.stream.name.clone(),
             ..SubmitRequest::default()
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use axum::Router;
 use itertools::Itertools;
+use scree_api::NO_SUCH_STREAM;
 use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
 use scree_log::Disk;
 use scree_net::Identity;
@@ -162,7 +163,7 @@ impl Hosted {
     /// An empty name is `main`'s.
     pub fn named(&self, name: &str) -> Result<&Slot, CallError> {
         let name = if name.is_empty() { MAIN } else { name };
-        let unknown = || Cause::UnknownName.with(format!("this site has no stream {name:.100}"));
+        let unknown = || Cause::UnknownName.with(format!("{NO_SUCH_STREAM} {name:.100}"));
         self.slots.iter().find(|slot| slot.name == name).ok_or_else(unknown)
     }
 

@@ -24,12 +24,12 @@ impl Connection {
     }
 
     /// `tls` has the authority, the certificate and the key.
-    fn open(&self, address: String, tls: Option<[Vec<u8>; 3]>) -> PyResult<Pending> {
+    fn open(&self, address: String, stream: String, tls: Option<[Vec<u8>; 3]>) -> PyResult<Pending> {
         let (worker, slot) = self.0.get()?.clone();
         let tls = tls.map(|[ca, certificate, key]| Tls { ca, certificate, key });
         let opening = worker.runtime()?.spawn(async move {
             let channel = scree_api::connect_with_window(&address, tls.as_ref(), WINDOW_BYTES).await;
-            channel.map(|channel| _ = slot.set(channel))
+            channel.map(|channel| _ = slot.set(channel.for_stream(&stream)))
         });
         Ok(Pending::new(&worker.condition, async {
             let outcome = opening.await.map_err(|error| Error::new_err(error.to_string()))?;

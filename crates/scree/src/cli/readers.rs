@@ -1,15 +1,15 @@
 //! `scree confirm` and `scree reset-reader`
 
 use anyhow::{Context, Result, ensure};
-use scree_api::v1::receiver_client::ReceiverClient;
-use scree_api::v1::{PollRequest, ReadRequest, ResetReaderRequest};
-use scree_api::{LEASE, Reader};
+use scree_api::v1::{PollRequest, ReadRequest};
+use scree_api::{LEASE, Reader, ReaderClient};
 use tokio::time::timeout;
 use tonic::Code;
 
 use super::lines::Lines;
 use super::place::Place;
 use super::read::refused;
+use super::scope::stream_name;
 use super::tls::TlsOptions;
 use super::{say, values};
 
@@ -18,6 +18,9 @@ pub struct Confirm {
     /// The receiver's API
     #[arg(long, default_value = "127.0.0.1:7401")]
     at: String,
+    /// The stream, which that site must receive
+    #[arg(long, value_name = "NAME", value_parser = stream_name, default_value = scree_stream::MAIN)]
+    stream: String,
     /// One of the receiver's `readers`
     #[arg(long = "as", value_name = "READER", value_parser = values::name)]
     reader: String,
@@ -30,9 +33,9 @@ pub struct Confirm {
 
 impl Confirm {
     pub async fn run(self) -> Result<()> {
-        let channel = self.tls.connect(&self.at).await?;
+        let channel = self.tls.connect(&self.at, &self.stream).await?;
         let is_confirmed = async |position| {
-            let mut client = ReceiverClient::new(channel.clone());
+            let mut client = ReaderClient::new(channel.clone());
             let answer =
                 timeout(LEASE, client.poll(PollRequest { reader: self.reader.clone(), ..Default::default() })).await;
             answer.is_ok_and(|answer| answer.is_ok_and(|it| it.get_ref().confirmed_through >= position))
@@ -127,6 +130,9 @@ pub struct ResetReader {
     /// The receiver's API
     #[arg(long, default_value = "127.0.0.1:7401")]
     at: String,
+    /// The stream, which that site must receive
+    #[arg(long, value_name = "NAME", value_parser = stream_name, default_value = scree_stream::MAIN)]
+    stream: String,
     /// One of the receiver's `readers`
     #[arg(value_parser = values::name)]
     reader: String,
@@ -136,11 +142,8 @@ pub struct ResetReader {
 
 impl ResetReader {
     pub async fn run(self) -> Result<()> {
-        let mut client = ReceiverClient::new(self.tls.connect(&self.at).await?);
-        let answer = client
-            .reset_reader(ResetReaderRequest { reader: self.reader.clone(), ..Default::default() })
-            .await
-            .map_err(refused)?;
+        let mut client = ReaderClient::new(self.tls.connect(&self.at, &self.stream).await?);
+        let answer = client.reset_reader(self.reader.clone()).await.map_err(refused)?;
         match answer.get_ref().notice.as_str() {
             "" => outln!("{} may read and confirm again.", self.reader)?,
             notice => outln!("{} has been reset. {notice}", self.reader)?,

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 
 use super::arrivals::Arrivals;
 use super::lines::{Line, Lines};
+use super::scope::stream_name;
 use super::tls::TlsOptions;
 use super::{say, values};
 
@@ -31,6 +32,9 @@ pub struct Send {
     /// The sender's API
     #[arg(long, default_value = "127.0.0.1:7400")]
     to: String,
+    /// The stream, which that site must send
+    #[arg(long, value_name = "NAME", value_parser = stream_name, default_value = scree_stream::MAIN)]
+    stream: String,
     // It gains messages that hold any bytes. It is off because a command is usually a line; turn it on for binary
     // payloads. Nothing was measured, and it has no journal entry.
     /// Each line of input is the path of a file, which is sent as one message
@@ -89,7 +93,7 @@ impl Send {
     }
 
     async fn run_as(&self, name: &str, arrivals: &mut Arrivals) -> Result<()> {
-        let channel = arrivals.during(self.tls.connect(&self.to)).await?;
+        let channel = arrivals.during(self.tls.connect(&self.to, &self.stream)).await?;
         let patience = Duration::from_secs(self.patience.into());
         let producer = match self.resume {
             Some(_) => Producer::resume_with_patience(channel, name.to_owned(), Default::default(), patience),

@@ -21,8 +21,8 @@ pub struct TlsOptions {
 }
 
 impl TlsOptions {
-    pub async fn connect(&self, address: &str) -> Result<Channel> {
-        Ok(scree_api::connect_with(address, self.load()?.as_ref()).await?)
+    pub async fn connect(&self, address: &str, stream: &str) -> Result<Channel> {
+        Ok(scree_api::connect_with(address, self.load()?.as_ref()).await?.for_stream(stream))
     }
 
     pub fn load(&self) -> Result<Option<Tls>> {

@@ -12,9 +12,8 @@ use std::ffi::OsString;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
-use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::{PollRequest, ReadRequest};
-use scree_api::{Channel, HEARTBEAT_MS, LEASE, Reader};
+use scree_api::{Channel, HEARTBEAT_MS, LEASE, Reader, ReaderClient};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
@@ -23,6 +22,7 @@ use self::pipe::Output;
 use self::program::Program;
 pub use self::warden::Ward;
 use super::place::Place;
+use super::scope::stream_name;
 use super::tls::TlsOptions;
 use super::{say, values, whole_lines};
 
@@ -35,6 +35,9 @@ pub struct Read {
     /// The receiver's API
     #[arg(long, default_value = "127.0.0.1:7401")]
     at: String,
+    /// The stream, which that site must receive
+    #[arg(long, value_name = "NAME", value_parser = stream_name, default_value = scree_stream::MAIN)]
+    stream: String,
     /// The first position to print
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from: u64,
@@ -115,7 +118,7 @@ impl Read {
             ..ReadRequest::default()
         };
         whole_lines::check_start()?;
-        let channel = self.tls.connect(&self.at).await?;
+        let channel = self.tls.connect(&self.at, &self.stream).await?;
         let program = (!self.exec.is_empty()).then(|| Program::start(&self, channel.clone())).transpose()?;
         let mut output = Output::of_stdout(program.is_some())?;
         if self.is_all_paced() || self.max_age.is_some() {
@@ -144,7 +147,7 @@ impl Read {
     /// A program that has closed the pipe may be waiting for this process to end, so it gets only one lease more.
     async fn await_confirmation(&self, channel: Channel, output: &Output, last: u64) -> Result<()> {
         let request = PollRequest { reader: self.reader.clone().unwrap_or_default(), ..PollRequest::default() };
-        let (mut client, mut confirmed, began_at) = (ReceiverClient::new(channel), 0, Instant::now());
+        let (mut client, mut confirmed, began_at) = (ReaderClient::new(channel), 0, Instant::now());
         let (mut busy_at, mut hint) = (began_at, Some(format!("keeping the lease until position {last} is confirmed")));
         loop {
             let answer = timeout(LEASE, client.poll(request.clone())).await.ok().and_then(Result::ok);

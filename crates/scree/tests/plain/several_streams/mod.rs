@@ -192,6 +192,36 @@ fn a_stream_that_a_config_leaves_out_is_known_from_the_far_site_or_from_either_f
 }
 
 #[test]
+fn the_commands_send_read_and_confirm_in_the_stream_that_they_name() {
+    let mut mesh = guard(init());
+    mesh.configure("sender", |config| {
+        config.endpoint.as_mut().unwrap().streams.get_mut("results").unwrap().stream.readers = vec!["desk".into()];
+    });
+    let [producer, reader, clerk, operator] = [
+        ("producer", "--stream results,nothing --submit *"),
+        ("reader", "--stream results --read --confirm desk"),
+        ("clerk", "--stream results --confirm desk"),
+        ("operator", "--admin"),
+    ]
+    .map(|(name, rights)| client(&mesh, name, rights));
+    mesh.start_all();
+    let send = format!("send --to {} {producer} --stream", mesh.api("receiver"));
+    mesh.succeed(&format!("{send} results"), "opened\nclosed\nlocked\n");
+    assert!(!mesh.fail(&format!("{send} nothing"), "a\n", "has no stream nothing").contains("clock"));
+
+    let at = format!("--at {} --stream results", mesh.api("sender"));
+    assert_eq!(mesh.succeed(&format!("read {at} {reader}"), ""), "opened\nclosed\nlocked\n");
+    mesh.succeed(&format!("confirm 1 --as desk {at} {clerk}"), "");
+    fs::write(mesh.path("act"), "while read -r mark rest; do echo \"$rest\" >> acted; echo $mark; done").unwrap();
+    for _ in 0..2 {
+        mesh.succeed(&format!("read --as desk --exclusive --marks {at} {reader} --exec sh act"), "");
+        let acted = fs::read_to_string(mesh.path("acted")).unwrap();
+        assert_eq!(Vec::from_iter(acted.lines().filter_map(|line| line.split('\t').nth(2))), ["closed", "locked"]);
+    }
+    mesh.succeed(&format!("reset-reader desk {at} {operator}"), "");
+}
+
+#[test]
 fn a_right_in_one_stream_opens_no_other() {
     let mut mesh = guard(init());
     client(&mesh, "old", "--submit * --read");

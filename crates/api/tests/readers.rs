@@ -1,4 +1,4 @@
-//! The confirmations that a reader repeats, as a receiver sees them.
+//! What a reader confirms, as a receiver sees it.
 
 use scree_api::v1::receiver_server::{Receiver, ReceiverServer};
 use scree_api::v1::{
@@ -9,9 +9,9 @@ use scree_api::{Reader, connect};
 use tokio::sync::mpsc;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
-use tonic::{Request, Response, Result, Status};
+use tonic::{Code, Request, Response, Result, Status};
 
-/// Yields the first message, and passes on each confirmation.
+/// Yields the first message, and passes on each confirmation. It knows nothing of streams.
 struct Recorder(mpsc::UnboundedSender<ConfirmRequest>);
 
 #[tonic::async_trait]
@@ -44,13 +44,27 @@ fn message(position: u8) -> Message {
     Message { position: position.into(), digest: vec![position; 32].into(), ..Message::default() }
 }
 
-#[tokio::test]
-async fn a_reader_that_began_before_its_mark_repeats_no_confirmation_with_an_earlier_one() {
-    let (record, mut recorded) = mpsc::unbounded_channel();
+fn serve() -> (String, mpsc::UnboundedReceiver<ConfirmRequest>) {
+    let (record, recorded) = mpsc::unbounded_channel();
     let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = incoming.local_addr().unwrap().to_string();
     tokio::spawn(Server::builder().serve_with_incoming(ReceiverServer::new(Recorder(record)), incoming));
+    (address, recorded)
+}
 
+#[tokio::test]
+async fn a_reader_of_another_stream_neither_reads_nor_confirms_at_a_receiver_that_has_only_main() {
+    let (address, recorded) = serve();
+    let request = ReadRequest { from_position: 1, stream: "results".into(), ..ReadRequest::default() };
+    let mut reader = Reader::new(connect(&address).await.unwrap(), request);
+    assert_eq!(reader.confirm("scada", 1).await.unwrap_err().code(), Code::FailedPrecondition);
+    assert_eq!(reader.next_batch().await.unwrap_err().code(), Code::FailedPrecondition);
+    assert!(recorded.is_empty());
+}
+
+#[tokio::test]
+async fn a_reader_that_began_before_its_mark_repeats_no_confirmation_with_an_earlier_one() {
+    let (address, mut recorded) = serve();
     let request = ReadRequest { from_position: 1, after: message(3).mark(), ..ReadRequest::default() };
     let mut reader = Reader::new(connect(&address).await.unwrap(), request);
     reader.confirm("scada", 3).await.unwrap();
