@@ -4,13 +4,15 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 from confluent_kafka import OFFSET_END, KafkaError, TopicPartition
 from conftest import PATIENCE_S, eventually
 from kafka_site import KAFKA, TOPIC, Site, sized, text
-from test_kafka_protocol import EARLIEST, LATEST, REFUSED, fill, settled
+from test_kafka_clients import await_leader
+from test_kafka_protocol import EARLIEST, LATEST, PASSING, REFUSED, fill, settled
 
 LIST_OFFSETS = b"\0\2"
 NAMED = "consumer-scada-1"
@@ -24,8 +26,8 @@ def site(stack, folder):
     return site
 
 
-def join(site, group="scada", client="bare"):
-    member = site.bare("receiver", client)
+def join(site, group="scada", client="bare", node="receiver"):
+    member = site.bare(node, client)
     member.offer_join(group)
     assert member.sync(group) == 0
     return member
@@ -134,6 +136,24 @@ def test_nor_if_that_choice_is_late_or_the_receiver_restarts_meanwhile(site: Sit
     restart_if("fetch")
     assert site.bare("receiver").fetch(6, wait_ms=1)[0] == KafkaError.TOPIC_AUTHORIZATION_FAILED
     assert site.bare("receiver", "another program").fetch(6, wait_ms=100)[0] == 0
+
+
+def test_nor_if_another_member_leads_by_then(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder, members=3)
+    sender, leader = await_leader(site, "sender"), await_leader(site, "receiver")
+    fill(site, 5, node=sender)
+    assert settled(site.bare(leader).committed, "scada") == (0, -1)
+    first = join(site, node=leader)
+    assert [first.committed("scada"), first.fetch(2)[0], first.leave("scada", first.member)] == [(0, -1), 0, 0]
+    second = join(site, node=leader)
+    assert second.committed("scada") == (0, -1)
+    fill(site, 1, node=sender)
+    assert second.offset_at(LATEST) == (0, 6)
+    site.kill(leader)
+    others = [site.bare(node) for node in site.members["receiver"] if node != leader]
+    passing = {*PASSING, KafkaError.NOT_LEADER_FOR_PARTITION}
+    answers = eventually(lambda: {it.fetch(6, wait_ms=100)[0] for it in others} - passing)
+    assert answers == {KafkaError.TOPIC_AUTHORIZATION_FAILED}
 
 
 def test_nor_by_a_member_that_chooses_again_in_its_first_generation(site):
