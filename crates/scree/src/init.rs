@@ -8,12 +8,13 @@ use anyhow::{Context, Result, ensure};
 use scree_base::{Authority, NodeId, PublicKeys, Seat, SecretKey};
 use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::layout::{
-    CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path,
+    CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path, stream_of,
 };
 use scree_node::membership::{CharterFiles, FOUNDING_SERIAL, Member, OfflineCa, Roster, write_public_files};
-use scree_node::{Config, EndpointConfig, folder, key_file, output, published};
+use scree_node::{Config, EndpointConfig, StreamConfig, folder, key_file, output, published};
+use scree_stream::{Declaration, STREAMS_MAX};
 
-use crate::Plan;
+use crate::{Plan, declare};
 
 /// Makes every node's key here, which is for trials. See [`enrol`].
 pub fn init(dir: &Path, plan: &Plan) -> Result<Roster> {
@@ -39,8 +40,10 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     ensure_absent(dir, [ROOT_SECRET, ROOT_PUBLIC, ROSTER].map(|name| dir.join(name)).into_iter().chain(of_nodes))?;
     for data in plan.apis.keys().map(|&node| data_path(dir, node)) {
         let names = folder::list(&data)?;
-        ensure_absent(dir, names.iter().map(|name| data.join(name)).filter(|file| !file.is_dir()))?;
+        let is_data = |it: &PathBuf| !it.is_dir() || it.file_name().and_then(|it| stream_of(it.to_str()?)).is_some();
+        ensure_absent(dir, names.iter().map(|name| data.join(name)).filter(is_data))?;
     }
+    let declarations = draw_declarations(plan)?;
     let member = |(node, key)| {
         let peer_address = plan.peer_addresses.get(&node).copied();
         (node, Member { peer_address, ..Member::new(plan.addresses[&node], key) })
@@ -63,10 +66,21 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
     key_file::write_public(&root_key_path(dir), &root.public().signing)?;
     OfflineCa::found(dir, &roster)?;
-    Founding { dir, plan, root, authority }.write_nodes(plan.nodes())?;
+    let founding = Founding { dir, plan, root, authority };
+    founding.write_nodes(plan.nodes())?;
     found_stream(dir, rand::random())?;
+    for declaration in declarations {
+        let own = StreamConfig::new(&declaration.name, plan.streams[&declaration.name].class, plan.stream.clone());
+        declare::found_stream(dir, &founding.root, declaration, &own)?;
+    }
     sync_nodes(dir, plan)?;
     Ok(roster)
+}
+
+fn draw_declarations(plan: &Plan) -> Result<Vec<Declaration>> {
+    ensure!(plan.streams.len() < STREAMS_MAX, "a mesh has at most {STREAMS_MAX} streams, main included");
+    ensure!(plan.streams.is_empty() || plan.peer_addresses.is_empty(), "`streams` cannot be used with groups yet");
+    plan.streams.iter().map(|(name, it)| Ok(Declaration::draw(name, it.from, &mut rand::rng())?)).collect()
 }
 
 fn sync_nodes(dir: &Path, plan: &Plan) -> Result<()> {
@@ -91,6 +105,7 @@ pub struct Secrets<'a> {
 /// Like [`init`], for some of the nodes. Unless one is an endpoint, its signing does not grow with the mesh.
 pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<NodeId>) -> Result<()> {
     ensure_absent(dir, [root_key_path(dir)])?;
+    ensure!(plan.streams.is_empty(), "a mesh that is founded in shares has only the stream main");
     let Secrets { root, key_of, stream_seed } = secrets;
     let has_endpoint = nodes.iter().any(|node| !node.is_relay());
     // A relay's charter has the keys of its neighbours and of the endpoints. An endpoint's has all.
@@ -153,6 +168,7 @@ impl Founding<'_> {
             tls: None,
             kafka: None,
             stream: plan.stream.clone(),
+            streams: Default::default(),
             mesh: plan.mesh.clone(),
         });
         let config = Config::new(node, plan.addresses[&node], endpoint);

@@ -3,7 +3,9 @@
 pub mod data;
 pub mod flush;
 pub mod rehearsal;
+pub mod room;
 pub mod shown_stop;
+pub mod streams;
 pub mod upgrade;
 
 use std::sync::Arc;

@@ -18,6 +18,7 @@ mod roll_call;
 mod spares;
 mod summary;
 mod verdict;
+mod watched;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::pin::pin;
@@ -42,16 +43,18 @@ use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 
 use self::findings::{Ages, Facts};
-pub use self::findings::{Finding, Health, warning};
+pub use self::findings::{Finding, Health, critical, warning};
 pub use self::group::Group;
+pub use self::metrics::Families;
 use self::probe::Probe;
 use self::profiles::Profiles;
 use self::roll_call::Roll;
 use self::spares::DisjointPaths;
 use self::summary::Routing;
-pub use self::summary::{Second, Summary};
+pub use self::summary::{Second, StreamSummary, Summary};
 use self::verdict::Evidence;
 pub use self::verdict::VERDICT_WAIT_MAX;
+pub use self::watched::{Look, Watched};
 use super::driver::{Driver, Role};
 use super::kafka::Crowding;
 use super::lag::Arrivals;
@@ -82,6 +85,8 @@ pub struct Watch<R> {
     exclusions: Exclusions,
     probe: Probe,
     has_fast_router: bool,
+    /// Those that a client has any use for at this site.
+    grpc_services: &'static [&'static str],
     readers: BTreeSet<String>,
     census: tokio::sync::Mutex<Census>,
     kafka: Option<scree_node::KafkaConfig>,
@@ -168,6 +173,11 @@ impl<R: Role> Watch<R> {
             exclusions,
             probe: Probe::start(log, endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
+            grpc_services: match config.node.end() {
+                _ if !endpoint.streams.is_empty() => &[sender_server::SERVICE_NAME, receiver_server::SERVICE_NAME],
+                NodeId::SENDER => &[sender_server::SERVICE_NAME],
+                _ => &[receiver_server::SERVICE_NAME],
+            },
             census: Census::new(reloader.clone()).into(),
             reloader,
             samples,
@@ -177,11 +187,11 @@ impl<R: Role> Watch<R> {
     /// Adds health, and reflection in both the versions that clients ask for.
     pub fn add_grpc_services(self: &Arc<Self>, api: Routes) -> Result<Routes> {
         let reflection = || {
-            tonic_reflection::server::Builder::configure()
+            let builder = tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
                 .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
-                .with_service_name(self.grpc_service())
-                .with_service_name(tonic_health::pb::health_server::SERVICE_NAME)
+                .with_service_name(tonic_health::pb::health_server::SERVICE_NAME);
+            self.grpc_services.iter().fold(builder, |builder, &name| builder.with_service_name(name))
         };
         let health = HealthServer::new(health::Service(self.clone()));
         Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
@@ -189,12 +199,17 @@ impl<R: Role> Watch<R> {
 
     pub async fn run(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>, clients: Handles) {
         tokio::spawn(self.clone().take_census());
-        tokio::spawn(self.clone().answer_far_end());
-        let watch = self.clone();
-        tokio::spawn(async move { watch.shown_stop.keep_file().await });
         if self.node.end() == NodeId::SENDER {
             tokio::spawn(self.clone().count_paths(mesh_endpoint.clone()));
         }
+        self.run_for_stream(mesh_endpoint, clients).await;
+    }
+
+    /// The part that each stream needs for itself.
+    pub async fn run_for_stream(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>, clients: Handles) {
+        tokio::spawn(self.clone().answer_far_end());
+        let watch = self.clone();
+        tokio::spawn(async move { watch.shown_stop.keep_file().await });
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut findings = Vec::new();
@@ -269,14 +284,10 @@ impl<R: Role> Watch<R> {
             disk_free_bytes: probe.free_bytes,
             charter_serial: self.papers.charter().edition.serial,
             first_expiry,
+            streams: Default::default(),
+            main_health: None,
         };
         Status { summary, report }
-    }
-
-    /// In Prometheus's text format.
-    pub fn metrics(&self) -> String {
-        let (status, samples) = (self.status(), self.samples());
-        metrics::encode(&status, samples.survey.as_deref(), &samples.waits, self.exclusions.count())
     }
 
     pub fn survey(&self) -> Option<Arc<Survey>> {
@@ -349,10 +360,6 @@ impl<R: Role> Watch<R> {
 
     fn leads(&self) -> bool {
         self.lead.borrow().term.is_some()
-    }
-
-    fn grpc_service(&self) -> &'static str {
-        if self.node.end() == NodeId::SENDER { sender_server::SERVICE_NAME } else { receiver_server::SERVICE_NAME }
     }
 
     fn samples(&self) -> MutexGuard<'_, Samples> {
