@@ -11,6 +11,7 @@ use crate::limits::CONNECTION_BYTES_MAX;
 ///
 /// Feed it with `handle_*`. Then call `poll_output` until it is dry, and sleep until `poll_timeout` or the next input.
 /// Hand over the inputs that are waiting before a timeout, or a pause of this node looks like silence of its peers.
+/// A [quiet](Transmit::is_quiet) frame may wait until the next input or timeout, if it is then given the time when it came.
 pub trait Machine {
     fn handle_input(&mut self, now: Instant, input: Input);
     fn handle_timeout(&mut self, now: Instant);
@@ -95,4 +96,6 @@ pub struct Transmit {
     /// How many frames an honest neighbour may send on this connection because of it. The transport allows few others
     /// on a link that is not in use.
     pub invited_frames: u8,
+    /// The neighbour need not wake for it. It causes no output there, and what waits for it has a timer.
+    pub is_quiet: bool,
 }

@@ -36,11 +36,11 @@ impl Transports {
         Transports { kernel, links: LazyCell::new(Box::new(make)), is_used: false }
     }
 
-    pub fn receive(&mut self, deliver: impl FnMut(Input)) {
+    pub fn receive(&mut self, mut deliver: impl FnMut(Input)) {
         self.is_used = self.is_used || self.kernel.has_news();
         if self.is_used {
             let woken = self.links.wait(None).expect(NEVER_FAILS);
-            self.links.receive(woken, deliver);
+            self.links.receive(woken, |_, input| deliver(input));
         }
     }
 

@@ -100,7 +100,8 @@ impl Frame {
         // Whoever keeps the frame counts only its length, so it gets no more room than that.
         let mut head = Vec::with_capacity(borsh::object_length(self).expect("nothing is written"));
         self.serialize(&mut head).expect("writing to memory cannot fail");
-        let bare = Transmit { head: head.into(), invited_frames: self.invited_frames(), ..Transmit::default() };
+        let (invited_frames, is_quiet) = (self.invited_frames(), matches!(self, Frame::Pong(_) | Frame::Custody(_)));
+        let bare = Transmit { head: head.into(), invited_frames, is_quiet, ..Transmit::default() };
         match self {
             Frame::Offer { packet, .. } | Frame::Flood(packet) => {
                 Transmit { body: packet.body.clone(), payload_bytes: packet.header.unverified().payload_bytes, ..bare }

@@ -19,6 +19,10 @@ use super::mtu::DATAGRAM_BYTES_MIN;
 use crate::Batch;
 
 pub const HEADER_BYTES: usize = 9;
+pub(super) const BYTES_PLACE: usize = 2;
+pub(super) const PIECES_PLACE: usize = 4;
+/// Follows the piece in a [quiet](super::quiet) datagram. Every release ignores what is there.
+pub(super) const QUIET_MARK: [u8; 1] = [0];
 /// With a check, it still goes to the kernel as one batch of under 64 KiB.
 pub const GROUP_BYTES_MAX: usize = 59_800;
 const PIECES_MAX: usize = u64::BITS as usize;
@@ -41,6 +45,8 @@ pub struct Cut {
     pub datagram_bytes_max: usize,
     pub checks: usize,
     pub feedback: Feedback,
+    /// The far end need not wake for it. Only a short packet can say so.
+    pub is_quiet: bool,
 }
 
 /// What a connection's reader has seen since it last sent a packet. QUIC's acknowledgements show neither.
@@ -121,7 +127,7 @@ struct Member<'a> {
 
 impl Default for Cut {
     fn default() -> Cut {
-        Cut { datagram_bytes_max: DATAGRAM_BYTES_MIN, checks: 0, feedback: Feedback::default() }
+        Cut { datagram_bytes_max: DATAGRAM_BYTES_MIN, checks: 0, feedback: Feedback::default(), is_quiet: false }
     }
 }
 
@@ -139,6 +145,8 @@ impl Protector {
     pub fn protect(&mut self, packet: &mut Vec<u8>, cut: Cut) -> Batch<'_> {
         let label = self.label(packet.len(), cut);
         let width = label.width();
+        let has_mark = cut.is_quiet && label.pieces == 1 && width < piece_bytes_max(cut.datagram_bytes_max);
+        let mark: &[u8] = if has_mark { &QUIET_MARK } else { &[] };
         packet.resize(label.pieces() * width, 0);
         self.buffer.clear();
         for place in 0..label.places() {
@@ -147,8 +155,9 @@ impl Protector {
                 None => self.buffer.extend_from_slice(&packet[place * width..][..width]),
                 Some(number) => append_check(packet.chunks(width), number, &mut self.buffer),
             }
+            self.buffer.extend_from_slice(mark);
         }
-        Batch { bytes: &self.buffer, stride: HEADER_BYTES + width }
+        Batch { bytes: &self.buffer, stride: HEADER_BYTES + width + mark.len() }
     }
 
     /// A short packet as one datagram of just this size.
@@ -160,7 +169,7 @@ impl Protector {
         Batch { bytes: &self.buffer, stride: datagram_bytes }
     }
 
-    fn label(&mut self, bytes: usize, Cut { datagram_bytes_max, checks, feedback }: Cut) -> Label {
+    fn label(&mut self, bytes: usize, Cut { datagram_bytes_max, checks, feedback, .. }: Cut) -> Label {
         self.groups = self.groups.wrapping_add(1);
         let pieces = bytes.div_ceil(piece_bytes_max(datagram_bytes_max));
         Label { number: self.groups, bytes: bytes as u16, pieces: pieces as u8, checks: checks as u8, feedback }
@@ -382,7 +391,7 @@ mod tests {
                 *[0, 1, 2, 5, CHECKS_MAX].choose(&mut rng).unwrap(),
                 Feedback { mended: 3, rung: 2, is_patient: true },
             );
-            let mut sent = datagrams(&packet, Cut { datagram_bytes_max, checks, feedback });
+            let mut sent = datagrams(&packet, Cut { datagram_bytes_max, checks, feedback, is_quiet: false });
             assert!(sent.iter().all(|datagram| datagram.len() <= datagram_bytes_max));
             sent.shuffle(&mut rng);
             let together = *[1, 3, 99].choose(&mut rng).unwrap();

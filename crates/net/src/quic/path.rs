@@ -45,6 +45,14 @@ pub(super) struct Path {
     data_share: f64,
 }
 
+/// Of a packet.
+pub(super) struct Contents {
+    /// It has some of the stream.
+    pub is_in_flight: bool,
+    /// Nothing in it calls for the far end to [wake](super::quiet).
+    pub is_quiet: bool,
+}
+
 impl Path {
     pub fn new(now: Instant, memory: Memory, mtu: Mtu) -> Path {
         let (feedback, backlog, checks) = Default::default();
@@ -113,7 +121,7 @@ impl Path {
         (datagrams, protector): (&mut impl Datagrams, &mut Protector),
         to: Remote,
         packet: &mut Vec<u8>,
-        is_in_flight: bool,
+        Contents { is_in_flight, is_quiet }: Contents,
     ) -> io::Result<usize> {
         let (bytes, datagram_bytes_max) = (packet.len(), self.datagram_bytes());
         let pieces = bytes.div_ceil(piece_bytes_max(datagram_bytes_max));
@@ -126,7 +134,8 @@ impl Path {
             self.gathers_until = now + self.window.gathering_time();
         }
         self.feedback.is_patient = !self.window.is_in_a_hurry();
-        let cut = Cut { datagram_bytes_max, checks, feedback: std::mem::take(&mut self.feedback) };
+        let is_quiet = is_quiet && self.feedback.is_patient;
+        let cut = Cut { datagram_bytes_max, checks, feedback: std::mem::take(&mut self.feedback), is_quiet };
         self.send_burst(now, datagrams, to, protector.protect(packet, cut))?;
         for probe_bytes in self.mtu.note_sent(if is_in_flight { bytes } else { 0 }) {
             // The host itself refuses one that is too large for its device.

@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::io::Errno;
@@ -16,6 +16,7 @@ use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
 use super::filter;
 use super::mtu::DATAGRAM_BYTES_MIN;
+use super::quiet::Quiet;
 use crate::peer::address::{can_call_from, canonical};
 use crate::peer::warnings::Warnings;
 use crate::tcp::socket::DatagramWatch;
@@ -64,6 +65,15 @@ pub trait Datagrams: Send + 'static {
     /// One turn's worth.
     fn receive(&mut self, deliver: impl FnMut(Remote, Batch));
 
+    /// As `receive`. A batch that has woken nobody has the time when it came.
+    fn receive_timed(&mut self, mut deliver: impl FnMut(Option<Instant>, Remote, Batch)) {
+        self.receive(|from, batch| deliver(None, from, batch));
+    }
+
+    /// From now on datagrams that are marked as quiet need not end a wait. Each has so many bytes, an even number, before
+    /// its header. Call it once.
+    fn allow_quiet(&mut self, _prefix_bytes: usize) {}
+
     /// When `receive` is known to have something. Other arrivals wake the wire.
     fn next_at(&self) -> Option<Instant>;
 
@@ -79,6 +89,8 @@ pub trait Datagrams: Send + 'static {
 pub struct Udp {
     /// The one that listens comes first.
     sockets: Vec<Socket>,
+    /// On the port of the first.
+    quiet: Option<Quiet>,
     watch: DatagramWatch,
     /// Empty until the first datagram comes.
     slots: Vec<u8>,
@@ -123,7 +135,14 @@ impl Udp {
                 "a UDP socket buffer is clamped to {bytes} bytes, which slows QUIC: raise {limit} to {KERNEL_BUFFER_BYTES}"
             );
         }
-        Ok(Udp { sockets: vec![socket], watch, slots: Vec::new(), diverted: None, warnings: Warnings::new() })
+        Ok(Udp {
+            sockets: vec![socket],
+            quiet: None,
+            watch,
+            slots: Vec::new(),
+            diverted: None,
+            warnings: Warnings::new(),
+        })
     }
 
     /// Each arrival of `datagram` sets the flag, and is not delivered.
@@ -274,6 +293,14 @@ impl Datagrams for Option<Udp> {
         self.iter_mut().for_each(|datagrams| datagrams.receive(&mut deliver));
     }
 
+    fn receive_timed(&mut self, mut deliver: impl FnMut(Option<Instant>, Remote, Batch)) {
+        self.iter_mut().for_each(|datagrams| datagrams.receive_timed(&mut deliver));
+    }
+
+    fn allow_quiet(&mut self, prefix_bytes: usize) {
+        self.iter_mut().for_each(|datagrams| datagrams.allow_quiet(prefix_bytes));
+    }
+
     fn next_at(&self) -> Option<Instant> {
         self.as_ref()?.next_at()
     }
@@ -301,6 +328,10 @@ impl Datagrams for Udp {
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
+        self.receive_timed(|_, from, batch| deliver(from, batch));
+    }
+
+    fn receive_timed(&mut self, mut deliver: impl FnMut(Option<Instant>, Remote, Batch)) {
         for socket in &mut self.sockets {
             while let Err(error) = socket.send_backlog(&self.watch) {
                 // A probe is meant to find out that it is too large.
@@ -309,44 +340,76 @@ impl Datagrams for Udp {
                 }
             }
         }
-        let mut turn_bytes = 0;
+        let (own, mut turn_bytes, mut is_quiet_read) = (self.sockets[0].address, 0, false);
+        let mut hear = |own: Option<SocketAddr>, meta: &RecvMeta, bytes: &[u8], is_quiet: bool| {
+            let local_ip = meta.dst_ip.filter(|_| own.is_some_and(|it| it.ip().is_unspecified()));
+            let from = Remote { local_ip: local_ip.map(|ip| ip.to_canonical()), ..canonical(meta.addr).into() };
+            match &self.diverted {
+                Some((datagram, has_come)) if bytes == *datagram => has_come.store(true, Relaxed),
+                _ => deliver(is_quiet.then(|| came_at(meta)), from, Batch { bytes, stride: meta.stride }),
+            }
+        };
         while turn_bytes < BYTES_PER_TURN && self.watch.is_readable.swap(false, Relaxed) {
             if self.slots.is_empty() {
                 self.slots = vec![0; SLOTS * SLOT_BYTES];
             }
-            let mut slots: Vec<_> = self.slots.chunks_mut(SLOT_BYTES).map(IoSliceMut::new).collect();
+            let mut chunks = self.slots.chunks_mut(SLOT_BYTES);
+            let mut slots: [_; SLOTS] =
+                std::array::from_fn(|_| IoSliceMut::new(chunks.next().expect("it has so many")));
             for (place, socket) in self.sockets.iter().enumerate() {
-                let listens_on_all = place == 0 && socket.address.ip().is_unspecified();
                 let mut metas = [RecvMeta::default(); SLOTS];
                 let count = socket.state.recv((&socket.udp).into(), &mut slots, &mut metas).unwrap_or(0);
                 self.watch.is_readable.fetch_or(count == SLOTS, Relaxed);
+                // Second, so that it has all that came before these.
+                self.quiet.iter_mut().filter(|_| !std::mem::replace(&mut is_quiet_read, true)).for_each(Quiet::read);
                 for (slot, meta) in slots.iter().zip(&metas).take(count) {
-                    let batch = Batch { bytes: &slot[..meta.len], stride: meta.stride };
-                    let local_ip = meta.dst_ip.filter(|_| listens_on_all).map(|ip| ip.to_canonical());
-                    turn_bytes += batch.weight_bytes();
-                    match &self.diverted {
-                        Some((datagram, has_come)) if batch.bytes == *datagram => has_come.store(true, Relaxed),
-                        _ => deliver(Remote { address: canonical(meta.addr), local_ip, spare_port: None }, batch),
+                    let until = meta.timestamp.unwrap_or(Duration::MAX);
+                    while let Some((meta, bytes)) = self.quiet.as_mut().and_then(|quiet| quiet.poll(until)) {
+                        hear(Some(own), &meta, &bytes, true);
                     }
+                    turn_bytes += Batch { bytes: &slot[..meta.len], stride: meta.stride }.weight_bytes();
+                    hear((place == 0).then_some(own), meta, &slot[..meta.len], false);
                 }
             }
         }
+        let Some(quiet) = &mut self.quiet else { return };
+        if !is_quiet_read {
+            quiet.read();
+        }
+        std::iter::from_fn(|| quiet.poll(Duration::MAX)).for_each(|(meta, bytes)| hear(Some(own), &meta, &bytes, true));
+        if let Err(error) = quiet.end_turn(self.watch.is_readable.load(Relaxed)) {
+            self.warnings.warn(format_args!("cannot sort datagrams any more: {error}"));
+            self.quiet = None;
+        }
+    }
+
+    fn allow_quiet(&mut self, prefix_bytes: usize) {
+        let quiet = Quiet::beside(&self.sockets[0].udp, prefix_bytes, KERNEL_BUFFER_BYTES);
+        self.quiet = quiet.inspect_err(|error| tracing::debug!("every datagram will wake this node: {error}")).ok();
     }
 
     fn next_at(&self) -> Option<Instant> {
-        self.watch.is_readable.load(Relaxed).then(Instant::now)
+        let has_more = self.watch.is_readable.load(Relaxed) || self.quiet.as_ref().is_some_and(|it| it.has_more);
+        has_more.then(Instant::now)
     }
 
     fn close_spare_port(&mut self, number: u64) {
         self.sockets.retain(|socket| socket.spare_port != Some(number));
     }
 
-    /// Calls come only to the socket that listens.
+    /// Calls come only to the port that listens.
     fn shed(&mut self, sources: &[SocketAddr]) {
-        if let Err(error) = filter::drop_from(&self.sockets[0].udp, sources) {
+        let mut sockets = [&self.sockets[0].udp].into_iter().chain(self.quiet.iter().map(|quiet| &quiet.udp));
+        if let Err(error) = sockets.try_for_each(|socket| filter::drop_from(socket, sources)) {
             self.warnings.warn(format_args!("cannot filter datagrams: {error}"));
         }
     }
+}
+
+/// The kernel goes by the clock that can be set, so this may be far off.
+fn came_at(meta: &RecvMeta) -> Instant {
+    let (now, age) = (Instant::now(), meta.timestamp.and_then(|at| (SystemTime::UNIX_EPOCH + at).elapsed().ok()));
+    age.and_then(|age| now.checked_sub(age)).unwrap_or(now)
 }
 
 #[cfg(test)]

@@ -134,7 +134,7 @@ impl Transport for ApartLinks {
         Ok(now)
     }
 
-    fn receive(&mut self, _: Instant, deliver: impl FnMut(Input)) {
+    fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Instant, Input)) {
         let mut tray = self.shared.lock();
         let (was_full, inputs) = (tray.is_full(), mem::take(&mut tray.inputs));
         tray.input_bytes = 0;
@@ -143,7 +143,7 @@ impl Transport for ApartLinks {
             self.shared.for_links.notify_one();
         }
         self.heard += inputs.len() as u64;
-        inputs.into_iter().for_each(deliver);
+        inputs.into_iter().for_each(|input| deliver(now, input));
     }
 
     /// A packet does not wait for the next to be signed.
@@ -212,7 +212,7 @@ impl<L: Transport> Worker<L> {
         let deadline = (!tray.are_links_asleep).then(Instant::now);
         drop(tray);
         let (now, mut inputs) = (self.links.wait(deadline)?, Vec::new());
-        self.links.receive(now, |input| {
+        self.links.receive(now, |_, input| {
             self.told += 1;
             if let Input::Connected(dialled @ Connection { side: Side::Dialled, .. }) = input {
                 self.connected_as.insert(dialled, self.told);
@@ -294,8 +294,8 @@ mod tests {
             Ok(Instant::now())
         }
 
-        fn receive(&mut self, _: Instant, deliver: impl FnMut(Input)) {
-            self.inputs.try_recv().into_iter().for_each(deliver);
+        fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Instant, Input)) {
+            self.inputs.try_recv().into_iter().for_each(|input| deliver(now, input));
         }
 
         fn handle_output(&mut self, _: Instant, output: Output) {
@@ -325,7 +325,7 @@ mod tests {
         let now = links.wait(None).unwrap();
         order(&mut links, Output::Close(renewed));
         order(&mut links, Output::Close(steady));
-        links.receive(now, drop);
+        links.receive(now, |_, _| {});
         order(&mut links, Output::Close(renewed));
         drop(links);
         let closed: Vec<_> = output.iter().collect();
@@ -344,7 +344,7 @@ mod tests {
             order(&mut links, Output::Dial(peer));
             output.recv().unwrap();
             let (now, before) = (links.wait(Some(Instant::now())).unwrap(), links.heard);
-            links.receive(now, drop);
+            links.receive(now, |_, _| {});
             turns.push((links.heard - before) as usize);
         }
         assert_eq!(turns, [bound; 3]);
@@ -355,7 +355,7 @@ mod tests {
         let (mut links, input, _output) = start(Some(Arc::default()));
         input.send(Input::Connected(Connection::dialled(NodeId::relay(0)))).unwrap();
         let now = links.wait(Some(Instant::now())).unwrap();
-        links.receive(now, drop);
+        links.receive(now, |_, _| {});
         assert_eq!(links.heard, 1);
     }
 }

@@ -44,7 +44,7 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
         self.obey(self.clock.now());
         while !self.is_released && !self.is_stopped {
             let (woken, mut greedy) = (self.links.wait(None)?, Vec::new());
-            self.links.receive(woken, |input| greedy.extend(held.push(input)));
+            self.links.receive(woken, |_, input| greedy.extend(held.push(input)));
             greedy.into_iter().for_each(|connection| self.links.handle_output(woken, Output::Close(connection)));
             self.links.flush();
             self.obey(self.clock.now());
@@ -78,7 +78,7 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
     fn receive(&mut self) -> io::Result<()> {
         let woken = self.links.wait(self.machine.poll_timeout().and_then(|deadline| self.clock.real(deadline)))?;
         let now = self.clock.reading(woken);
-        self.links.receive(woken, |input| self.machine.handle_input(now, input));
+        self.links.receive(woken, |at, input| self.machine.handle_input(self.clock.reading(at), input));
         if self.machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.machine.handle_timeout(now);
         }

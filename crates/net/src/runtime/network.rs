@@ -22,7 +22,8 @@ pub trait Transport: Send + 'static {
     /// Sleeps until there is work or the deadline has come. Returns the time of waking.
     fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant>;
 
-    fn receive(&mut self, now: Instant, deliver: impl FnMut(Input));
+    /// With each input's time, which is `now` unless it has come while the node slept.
+    fn receive(&mut self, now: Instant, deliver: impl FnMut(Instant, Input));
 
     fn handle_output(&mut self, now: Instant, output: Output);
 

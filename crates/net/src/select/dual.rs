@@ -84,10 +84,10 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
         self.tcp.wait(&mut self.peers, deadline)
     }
 
-    fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Input)) {
+    fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Instant, Input)) {
         self.peers.sweep(now);
         let mut is_vain = !self.peers.is_any_kept(now);
-        let mut hear = |transport, input| {
+        let mut hear = |transport, at, input| {
             is_vain &= !matches!(input, Input::Frame(..));
             match input {
                 Input::Connected(Connection { peer, side: Side::Dialled }) => {
@@ -98,11 +98,14 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
                 }
                 _ => {}
             }
-            deliver(input);
+            deliver(at, input);
         };
-        self.quic.receive(&mut self.peers, now);
-        std::iter::from_fn(|| self.peers.poll_input()).for_each(|input| hear(TransportKind::Quic, input));
-        self.tcp.receive(&mut self.peers, now, |input| hear(TransportKind::Tcp, input));
+        let mut hear_quic = |peers: &mut Peers, at| {
+            std::iter::from_fn(|| peers.poll_input()).for_each(|input| hear(TransportKind::Quic, at, input));
+        };
+        self.quic.catch_up_and_receive(&mut self.peers, now, &mut hear_quic);
+        hear_quic(&mut self.peers, now);
+        self.tcp.receive(&mut self.peers, now, |input| hear(TransportKind::Tcp, now, input));
         is_vain.then(|| self.naps.note_vain_turn(now));
     }
 

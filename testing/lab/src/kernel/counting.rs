@@ -113,6 +113,14 @@ impl Datagrams for CountedUdp {
         self.real.receive(deliver);
     }
 
+    fn receive_timed(&mut self, deliver: impl FnMut(Option<Instant>, Remote, Batch)) {
+        self.real.receive_timed(deliver);
+    }
+
+    fn allow_quiet(&mut self, prefix_bytes: usize) {
+        self.real.allow_quiet(prefix_bytes);
+    }
+
     fn next_at(&self) -> Option<Instant> {
         self.real.next_at()
     }

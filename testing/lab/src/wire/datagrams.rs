@@ -46,6 +46,8 @@ struct Volley {
     stride: usize,
     /// It has its place on this node's line.
     landed: bool,
+    /// The node does not wake for it, here as on a real network.
+    is_quiet: bool,
 }
 
 impl<D: Datagrams> FaultyDatagrams<D> {
@@ -64,10 +66,10 @@ impl<D: Datagrams> FaultyDatagrams<D> {
     }
 
     fn take_input(&mut self) {
-        self.real.receive(|from, batch| {
+        self.real.receive_timed(|quiet_since, from, batch| {
             let datagrams: Vec<_> = batch.datagrams().filter_map(<[u8]>::split_first_chunk::<STAMP_BYTES>).collect();
             for together in datagrams.chunk_by(|(a, _), (b, _)| a == b) {
-                if let Some((reaches, volley)) = Volley::launch(&mut self.links, from, together) {
+                if let Some((reaches, volley)) = Volley::launch(&mut self.links, from, quiet_since, together) {
                     let reached = self.reached.entry(volley.peer).or_default();
                     *reached = reaches.max(*reached);
                     self.volleys_launched += 1;
@@ -97,6 +99,10 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
+        self.receive_timed(|_, from, batch| deliver(from, batch));
+    }
+
+    fn receive_timed(&mut self, mut deliver: impl FnMut(Option<Instant>, Remote, Batch)) {
         if self.held_bytes < HELD_BYTES_MAX {
             self.take_input();
         }
@@ -105,11 +111,12 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
             let ((at, number), mut volley) = first.remove_entry();
             self.held_bytes -= volley.bytes.len();
             let link = self.links.incoming(volley.peer);
-            if !link.stayed_up(volley.sent, now) {
+            if !link.stayed_up(volley.sent, if volley.is_quiet { at } else { now }) {
                 continue;
             }
             if volley.landed || !link.has_line() {
-                deliver(volley.from, Batch { bytes: &volley.bytes, stride: volley.stride });
+                let batch = Batch { bytes: &volley.bytes, stride: volley.stride };
+                deliver(volley.is_quiet.then(|| clock::instant(at)), volley.from, batch);
             } else if let Some(arrives) = volley.land(at, link) {
                 self.held_bytes += volley.bytes.len();
                 self.travelling.insert((arrives, number), volley);
@@ -117,8 +124,13 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
         }
     }
 
+    fn allow_quiet(&mut self, prefix_bytes: usize) {
+        self.real.allow_quiet(STAMP_BYTES + prefix_bytes);
+    }
+
     fn next_at(&self) -> Option<Instant> {
-        let arrival = self.travelling.first_key_value().map(|(&(arrives, _), _)| clock::instant(arrives));
+        let loud = self.travelling.iter().find(|(_, volley)| !volley.is_quiet);
+        let arrival = loud.map(|(&(arrives, _), _)| clock::instant(arrives));
         arrival.into_iter().chain(self.real.next_at().filter(|_| self.held_bytes < HELD_BYTES_MAX)).min()
     }
 
@@ -140,16 +152,21 @@ impl Volley {
     fn launch(
         links: &mut Links,
         from: Remote,
+        quiet_since: Option<Instant>,
         datagrams: &[(&[u8; STAMP_BYTES], &[u8])],
     ) -> Option<(Duration, Volley)> {
         let (stamp, first) = datagrams[0];
         let (sent_ns, peer) = decode::<Stamp>(stamp).ok().filter(|&(_, peer)| links.is_neighbour(peer))?;
         let now = clock::now();
-        let sent = if links.is_abroad(peer) { now } else { Duration::from_nanos(sent_ns).min(now) };
+        let came = quiet_since.map_or(now, |since| now.saturating_sub(since.elapsed()));
+        let sent = if links.is_abroad(peer) { came } else { Duration::from_nanos(sent_ns).min(now) };
         let mut bytes = Vec::with_capacity(datagrams.len() * first.len());
         datagrams.iter().for_each(|(_, datagram)| bytes.extend_from_slice(datagram));
         let reaches = links.incoming(peer).send_volley(sent, &mut bytes, first.len())?;
-        Some((reaches, Volley { peer, from, sent, bytes, stride: first.len(), landed: false }))
+        Some((
+            reaches,
+            Volley { peer, from, sent, bytes, stride: first.len(), landed: false, is_quiet: quiet_since.is_some() },
+        ))
     }
 
     /// Cuts off what the line has no room for. Returns when the rest has crossed it, if anything is left.
