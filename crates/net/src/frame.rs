@@ -2,7 +2,7 @@
 
 use std::collections::LinkedList;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use scree_mesh::{FRAME_BYTES_MAX, Transmit};
 
 /// A stranger that lets this much pile up is not reading, and is cut off.
@@ -58,6 +58,16 @@ impl Deframer {
             self.prefix.clear();
             deliver(std::mem::take(&mut self.frame).into());
         }
+    }
+
+    /// Takes the next frame off `bytes` without a copy, if it is there whole and has at least so many.
+    pub(crate) fn split_frame(&self, bytes: &mut Bytes, bytes_min: usize) -> Option<Bytes> {
+        let (prefix, rest) = bytes.split_first_chunk::<PREFIX_BYTES>().filter(|_| self.prefix.is_empty())?;
+        let length = u32::from_le_bytes(*prefix) as usize;
+        (bytes_min..=rest.len().min(FRAME_BYTES_MAX)).contains(&length).then(|| {
+            bytes.advance(PREFIX_BYTES);
+            bytes.split_to(length)
+        })
     }
 
     /// Of the frame that has begun.

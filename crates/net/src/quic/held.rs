@@ -50,10 +50,14 @@ impl Held {
 }
 
 impl Early {
-    /// Whether the piece is the next in order. If so, it counts as passed on.
-    pub fn pass(&mut self, offset: u64, piece: &[u8]) -> bool {
-        let is_next = offset == self.next_offset;
-        self.next_offset += if is_next { piece.len() as u64 } else { 0 };
+    pub fn is_next(&self, offset: u64) -> bool {
+        offset == self.next_offset
+    }
+
+    /// Whether a piece of so many bytes is the next in order. If so, it counts as passed on.
+    pub fn pass(&mut self, offset: u64, bytes: usize) -> bool {
+        let is_next = self.is_next(offset);
+        self.next_offset += if is_next { bytes as u64 } else { 0 };
         is_next
     }
 
@@ -116,8 +120,8 @@ mod tests {
         let mut early = Early::default();
         early.keep(3, b"de");
         early.keep(2, b"c");
-        assert_eq!((early.pop_next(), early.pass(5, b"f"), early.bytes()), (None, false, 323));
-        assert!(early.pass(0, b"ab"));
+        assert_eq!((early.pop_next(), early.pass(5, 1), early.bytes()), (None, false, 323));
+        assert!(early.pass(0, 2));
         assert_eq!(std::iter::from_fn(|| early.pop_next()).collect::<Vec<_>>().concat(), b"cde");
         assert_eq!(early.bytes(), 0);
     }

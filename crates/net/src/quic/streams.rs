@@ -4,7 +4,7 @@
 //! stream opens only with data.
 
 use bytes::Bytes;
-use quinn_proto::{Connection, Dir, ReadError, StreamId, VarInt};
+use quinn_proto::{Chunk, Connection, Dir, ReadError, StreamId, VarInt};
 
 use super::held::Early;
 use crate::frame::{Deframer, FrameError};
@@ -16,6 +16,8 @@ const TURN_BYTES_MAX: usize = 512 << 10;
 pub(super) const FRAMES_PER_TURN_MAX: usize = 4096;
 /// A turn can end after each piece. One of empty frames overshoots by a thousand.
 const PIECE_BYTES_MAX: usize = 4 << 10;
+/// A long frame stays where it was decrypted if the rest of its packet, which it then pins, is no more than this part.
+const PINNED_ONE_IN: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum StreamError {
@@ -78,10 +80,12 @@ impl Streams {
         written.ok().filter(|_| pieces[0].is_empty()).map(drop).ok_or(StreamError::Misuse)
     }
 
-    /// Takes all that QUIC has, in order or not, and cuts one turn's worth into frames.
+    /// Takes all that QUIC has, in order or not, and cuts one turn's worth into frames. It has come in a packet of so
+    /// many bytes.
     pub fn read(
         &mut self,
         connection: &mut Connection,
+        packet_bytes: usize,
         turn: &mut Turn,
         frames: &mut Vec<Bytes>,
     ) -> Result<Reading, StreamError> {
@@ -100,11 +104,8 @@ impl Streams {
         let mut stream = connection.recv_stream(id);
         let mut chunks = stream.read(false).map_err(|_| StreamError::Misuse)?;
         loop {
-            match chunks.next(PIECE_BYTES_MAX) {
-                Ok(Some(chunk)) if !turn.is_over() && self.early.pass(chunk.offset, &chunk.bytes) => {
-                    self.feed(turn, &chunk.bytes, frames)?
-                }
-                Ok(Some(chunk)) => self.early.keep(chunk.offset, &chunk.bytes),
+            match chunks.next(usize::MAX) {
+                Ok(Some(chunk)) => self.take(chunk, packet_bytes, turn, frames)?,
                 Err(ReadError::Blocked) => break,
                 Err(ReadError::Reset(_)) => return Ok(Reading::Ended),
                 Ok(None) => return Err(StreamError::Misuse),
@@ -121,6 +122,34 @@ impl Streams {
     fn open(&mut self, connection: &mut Connection) -> Option<StreamId> {
         self.outgoing = self.outgoing.or_else(|| connection.streams().open(Dir::Uni));
         self.outgoing
+    }
+
+    fn take(
+        &mut self,
+        Chunk { mut offset, mut bytes }: Chunk,
+        packet_bytes: usize,
+        turn: &mut Turn,
+        frames: &mut Vec<Bytes>,
+    ) -> Result<(), FrameError> {
+        let (all, bytes_min) = (bytes.len(), PIECE_BYTES_MAX.max(packet_bytes - packet_bytes / PINNED_ONE_IN));
+        if !turn.is_over()
+            && self.early.is_next(offset)
+            && let Some(frame) = self.deframer.split_frame(&mut bytes, bytes_min)
+        {
+            let taken = all - bytes.len();
+            self.early.pass(offset, taken);
+            (turn.frames, turn.bytes, offset) = (turn.frames + 1, turn.bytes + taken, offset + taken as u64);
+            self.has_frames = true;
+            frames.push(frame);
+        }
+        for (piece, offset) in bytes.chunks(PIECE_BYTES_MAX).zip((offset..).step_by(PIECE_BYTES_MAX)) {
+            if !turn.is_over() && self.early.pass(offset, piece.len()) {
+                self.feed(turn, piece, frames)?;
+            } else {
+                self.early.keep(offset, piece);
+            }
+        }
+        Ok(())
     }
 
     fn feed(&mut self, turn: &mut Turn, piece: &[u8], frames: &mut Vec<Bytes>) -> Result<(), FrameError> {
