@@ -44,6 +44,30 @@ fn quic_carries_frames_too_and_turns_an_impostor_away() {
     check_frames_and_end((hub, spoke));
 }
 
+/// Or a neighbour would seem as slow as the relay has been sleepy.
+#[test]
+fn a_frame_that_a_relay_has_slept_through_is_given_the_time_when_it_came() {
+    const SLEEP: Duration = Duration::from_millis(100);
+    let star = Star::new(2);
+    let [hub, spoke] = [HUB, SPOKE].map(|node| Node::start_quic(&star, star.identity(node)));
+    spoke.output(Output::Dial(HUB));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(_)]));
+    std::thread::sleep(KERNEL_DELIVERY);
+    hub.output(Output::Send(
+        hub.latest(SPOKE),
+        Transmit { head: "taken".into(), is_quiet: true, ..Default::default() },
+    ));
+    while !hub.has_sent_all() {}
+    // The turn that has taken it is over.
+    hub.has_sent_all();
+    std::thread::sleep(SLEEP);
+    let (answer, answers) = mpsc::channel();
+    spoke.has_sent_all();
+    assert_eq!(spoke.next_frame(None).1, "taken");
+    spoke.handle.call(move |puppet, now| answer.send(now - puppet.heard_at).unwrap());
+    assert!(answers.recv_timeout(PATIENCE).unwrap() >= SLEEP);
+}
+
 #[test]
 fn a_relay_drops_its_idlest_quic_connection_too() {
     let star = Star::new(66);
@@ -628,7 +652,8 @@ struct Node {
 impl Node {
     fn start(wire: impl Network + 'static, identity: Identity) -> Node {
         let (sender, inputs) = mpsc::channel();
-        let puppet = Puppet { inputs: sender, outputs: VecDeque::new(), inputs_in_turn: 0, most_inputs_in_a_turn: 0 };
+        let (outputs, heard_at, inputs_in_turn, most_inputs_in_a_turn) = Default::default();
+        let puppet = Puppet { inputs: sender, outputs, heard_at, inputs_in_turn, most_inputs_in_a_turn };
         let event_loop = EventLoop::new(puppet, wire, identity);
         let handle = event_loop.handle();
         std::thread::spawn(|| event_loop.run(|puppet, _| puppet.inputs_in_turn = 0).unwrap());
@@ -785,12 +810,14 @@ impl Wire for Inquirer {
 struct Puppet {
     inputs: mpsc::Sender<Input>,
     outputs: VecDeque<Output>,
+    heard_at: Instant,
     inputs_in_turn: usize,
     most_inputs_in_a_turn: usize,
 }
 
 impl Machine for Puppet {
-    fn handle_input(&mut self, _: Instant, input: Input) {
+    fn handle_input(&mut self, now: Instant, input: Input) {
+        assert!(now >= std::mem::replace(&mut self.heard_at, now));
         self.inputs_in_turn += 1;
         self.most_inputs_in_a_turn = self.most_inputs_in_a_turn.max(self.inputs_in_turn);
         self.inputs.send(input).ok();

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::time::Duration;
 
-use scree_base::{Charter, SecretKey, Verified};
+use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_mesh::{Input, Output};
 use scree_net::{Dual, Identity, Network, Simulated, Transport, TransportKind};
 
@@ -36,11 +36,11 @@ impl Transports {
         Transports { kernel, links: LazyCell::new(Box::new(make)), is_used: false }
     }
 
-    pub fn receive(&mut self, mut deliver: impl FnMut(Input)) {
+    pub fn receive(&mut self, mut deliver: impl FnMut(Instant, Input)) {
         self.is_used = self.is_used || self.kernel.has_news();
         if self.is_used {
             let woken = self.links.wait(None).expect(NEVER_FAILS);
-            self.links.receive(woken, |_, input| deliver(input));
+            self.links.receive(woken, |at, input| deliver(self.kernel.reading(at), input));
         }
     }
 

@@ -92,6 +92,14 @@ fn steer(socket: &UdpSocket, program: &[sock_filter]) -> io::Result<()> {
 }
 
 /// The kernel may have joined several datagrams. Their length is a multiple of a marked one's only if all are marked.
+pub(super) fn is_marked(batch: &[u8]) -> bool {
+    let Some(header) = batch.first_chunk::<HEADER_BYTES>().filter(|it| it[PIECES_PLACE] == 1) else { return false };
+    let piece_bytes =
+        usize::from(u16::from_le_bytes([header[BYTES_PLACE], header[BYTES_PLACE + 1]])).next_multiple_of(2);
+    batch.len() <= BATCH_BYTES_MAX && batch.len().is_multiple_of(HEADER_BYTES + piece_bytes + QUIET_MARK.len())
+}
+
+/// The same for the kernel.
 fn by_mark(prefix_bytes: usize) -> [sock_filter; 17] {
     let load = |place: usize| step(BPF_LD | BPF_B | BPF_ABS, (prefix_bytes + place) as u32);
     [

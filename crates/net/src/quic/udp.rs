@@ -16,7 +16,7 @@ use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
 use super::filter;
 use super::mtu::DATAGRAM_BYTES_MIN;
-use super::quiet::Quiet;
+use super::quiet::{self, Quiet};
 use crate::peer::address::{can_call_from, canonical};
 use crate::peer::warnings::Warnings;
 use crate::tcp::socket::DatagramWatch;
@@ -118,6 +118,11 @@ impl From<SocketAddr> for Remote {
 impl<'a> Batch<'a> {
     pub fn datagrams(self) -> std::slice::Chunks<'a, u8> {
         self.bytes.chunks(self.stride.max(1))
+    }
+
+    /// For a layer that has no kernel to [tell](Datagrams::allow_quiet).
+    pub fn is_quiet(self) -> bool {
+        quiet::is_marked(self.bytes)
     }
 
     fn weight_bytes(self) -> usize {
@@ -418,6 +423,7 @@ mod tests {
 
     use super::*;
     use crate::Identity;
+    use crate::quic::{Cut, Protector};
 
     /// With its port.
     fn listen(ip: &str) -> (Udp, u16) {
@@ -471,6 +477,63 @@ mod tests {
             victim.shed(&[]);
             assert_eq!(pass(&mut pest, to, &mut victim).address, from_pest.address);
         }
+    }
+
+    fn datagrams(bytes: usize, checks: usize, is_quiet: bool) -> (Vec<u8>, usize) {
+        let mut protector = Protector::default();
+        let batch = protector.protect(&mut vec![7; bytes], Cut { checks, is_quiet, ..Cut::default() });
+        (batch.bytes.to_vec(), batch.stride)
+    }
+
+    /// Sends them, and returns for each whether it has come quietly. Loopback delivers before the send returns.
+    fn sort(udp: &mut Udp, to: Remote, batches: &[(Vec<u8>, usize)]) -> Vec<bool> {
+        batches.iter().for_each(|(bytes, stride)| udp.send(to, Batch { bytes, stride: *stride }).unwrap());
+        let (began, mut heard) = (Instant::now(), Vec::new());
+        while heard.len() < batches.len() && began.elapsed().as_secs() < 30 {
+            udp.watch.is_readable.store(true, Relaxed);
+            udp.receive_timed(|came, _, batch| {
+                assert_eq!(batch.bytes, batches[heard.len()].0);
+                heard.push(came.is_some());
+            });
+        }
+        heard
+    }
+
+    #[test]
+    fn the_kernel_sets_just_the_marked_datagrams_aside() {
+        for (own, ip) in [("127.0.0.1", "127.0.0.1"), ("::", "127.0.0.1"), ("::", "::1")] {
+            let (mut udp, port) = listen(own);
+            udp.allow_quiet(0);
+            let to = at(ip, port);
+            for (bytes, checks) in [30, 31, 255, 256, 399].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+                for is_quiet in [true, false] {
+                    let (bytes, stride) = datagrams(bytes, checks, is_quiet);
+                    assert_eq!(Batch { bytes: &bytes, stride }.is_quiet(), is_quiet);
+                    assert_eq!(sort(&mut udp, to, &[(bytes, stride)]), [is_quiet]);
+                }
+            }
+            let ((quiet, stride), (loud, _)) = (datagrams(40, 0, true), datagrams(40, 0, false));
+            for other in [([quiet, loud].concat(), stride), datagrams(5000, 0, true), (vec![1; 3], 3)] {
+                assert_eq!(sort(&mut udp, to, &[other]), [false]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_flood_of_quiet_datagrams_cannot_fill_their_socket_unseen() {
+        let (mut udp, port) = listen("127.0.0.1");
+        udp.allow_quiet(0);
+        let (to, quiet) = (at("127.0.0.1", port), datagrams(40, 0, true));
+        assert_eq!(sort(&mut udp, to, &vec![quiet.clone(); 100]), [true; 100]);
+        assert_eq!(sort(&mut udp, to, &[quiet]), [false]);
+    }
+
+    #[test]
+    fn a_port_with_two_sockets_is_still_refused_to_another_node() {
+        let (mut udp, port) = listen("127.0.0.1");
+        udp.allow_quiet(0);
+        assert!(udp.quiet.is_some());
+        assert_eq!(listen::udp(at("127.0.0.1", port).address).unwrap_err().kind(), ErrorKind::AddrInUse);
     }
 
     #[test]

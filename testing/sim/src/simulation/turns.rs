@@ -104,22 +104,22 @@ impl<E: Ends> Simulation<E> {
     fn hear(&mut self, node: NodeId, wakes: &mut Wakes) {
         let (process, machine) = (running(&mut self.processes, node), machine(&mut self.relays, &mut self.ends, node));
         let clock = process.clock.read(self.now);
-        let mut deliver = |input: Input| {
+        let mut deliver_at = |at: Instant, input: Input| {
             if let Input::Frame(_, frame) = &input {
                 charge_frame(node, frame.len());
             }
-            machine.handle_input(clock, input);
+            machine.handle_input(at.min(clock), input);
         };
         match (&mut process.tray, &mut process.transports) {
             (Some(tray), _) => {
                 wakes.extend(tray.is_full().then_some((Thread::Links(node), self.now)));
-                std::iter::from_fn(|| tray.pop_input(self.now)).for_each(deliver);
+                std::iter::from_fn(|| tray.pop_input(self.now)).for_each(|input| deliver_at(clock, input));
             }
-            (None, Some(transports)) => transports.receive(|input| {
+            (None, Some(transports)) => transports.receive(|at, input| {
                 note_connection(&input, &mut self.connections_made);
-                deliver(input);
+                deliver_at(at, input);
             }),
-            (None, None) => process.inbox.drain(..).for_each(deliver),
+            (None, None) => process.inbox.drain(..).for_each(|input| deliver_at(clock, input)),
         }
         if machine.poll_timeout().is_some_and(|deadline| deadline <= clock) {
             machine.handle_timeout(clock);
@@ -162,7 +162,7 @@ impl<E: Ends> Simulation<E> {
         prices::TURN.charge(1);
         if !tray.is_full() {
             let mut inputs = Vec::new();
-            transports.receive(|input| inputs.push(input));
+            transports.receive(|_, input| inputs.push(input));
             inputs.iter().for_each(|input| note_connection(input, &mut self.connections_made));
             inputs.into_iter().for_each(|input| tray.push_input(meter::now(), input));
             wakes.extend(tray.note_look(self.now).then(|| (Thread::Mesh(node), meter::now())));

@@ -44,7 +44,9 @@ pub(super) struct State {
     pub streams: BTreeMap<SocketId, Stream>,
     streams_made: usize,
     pub ready: Vec<Ready>,
-    volleys: VecDeque<Volley>,
+    /// Each with the time when it came, if it has not woken the process.
+    volleys: VecDeque<(Option<Duration>, Volley)>,
+    allows_quiet: bool,
     volley_bytes: usize,
     /// Whose datagrams the socket's filter drops.
     pub shed: Vec<NodeId>,
@@ -100,6 +102,7 @@ impl Kernel {
             streams_made: 0,
             ready: Vec::new(),
             volleys: VecDeque::new(),
+            allows_quiet: false,
             volley_bytes: 0,
             shed: Vec::new(),
             calls: Vec::new(),
@@ -123,6 +126,11 @@ impl Kernel {
         Some(state.clock?.when(scree_base::Instant::START + (state.deadline? - state.epoch)))
     }
 
+    /// What the node's clock read at that time of the standard library's.
+    pub fn reading(&self, at: Instant) -> scree_base::Instant {
+        scree_base::Instant::START + (at - self.lock().epoch)
+    }
+
     pub fn count_frame(&self) {
         self.lock().traffic.frames += 1;
     }
@@ -143,16 +151,24 @@ impl State {
         SocketId(self.streams_made)
     }
 
-    pub fn take_volley(&mut self, volley: Volley) {
+    /// Returns whether it wakes the process.
+    pub fn take_volley(&mut self, now: Duration, volley: Volley) -> bool {
+        let is_quiet = self.allows_quiet && Batch { bytes: &volley.bytes, stride: volley.stride }.is_quiet();
         if self.is_listening() && self.volley_bytes < DATAGRAM_BUFFER_BYTES {
             self.volley_bytes += volley.bytes.len();
-            self.volleys.push_back(volley);
+            self.volleys.push_back((is_quiet.then_some(now), volley));
         }
+        !is_quiet
     }
 
     pub fn end_process(&mut self, now: Duration) {
         self.calls.extend(std::mem::take(&mut self.streams).into_keys().map(|socket| (now, Call::Close(socket))));
+        self.allows_quiet = false;
         (self.clock, self.deadline, self.ready, self.volleys, self.volley_bytes, self.shed) = Default::default();
+    }
+
+    fn instant(&self, at: Duration) -> Instant {
+        self.epoch + self.clock.expect("only a running process asks").read(at).since_start()
     }
 
     fn call(&mut self, call: Call) {
@@ -166,8 +182,7 @@ impl State {
 
 impl Simulated for Kernel {
     fn now(&self) -> Instant {
-        let state = self.lock();
-        state.epoch + state.clock.expect("only a running process asks").read(meter::now()).since_start()
+        self.lock().instant(meter::now())
     }
 
     /// Only differences within one turn are taken.
@@ -288,23 +303,32 @@ impl Datagrams for Kernel {
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
+        self.receive_timed(|_, from, batch| deliver(from, batch));
+    }
+
+    fn receive_timed(&mut self, mut deliver: impl FnMut(Option<Instant>, Remote, Batch)) {
         let mut turn_bytes = 0;
         let price =
             if self.lock().has_offload { prices::UDP_RECEIVE_DATAGRAM } else { prices::UDP_RECEIVE_LONE_DATAGRAM };
         while turn_bytes < DATAGRAM_BYTES_PER_TURN {
-            let Some(volley) = self.lock().volleys.pop_front() else { break };
+            let Some((came, volley)) = self.lock().volleys.pop_front() else { break };
             turn_bytes += volley.bytes.len();
             prices::UDP_RECEIVE.charge(1);
             price.charge(volley.datagrams());
             prices::QUIC_BATCH.charge(1);
             prices::QUIC_BYTE.charge(volley.bytes.len());
-            deliver(address(volley.link[0]).into(), Batch { bytes: &volley.bytes, stride: volley.stride });
+            let came = came.map(|at| self.lock().instant(at));
+            deliver(came, address(volley.link[0]).into(), Batch { bytes: &volley.bytes, stride: volley.stride });
         }
         self.lock().volley_bytes -= turn_bytes;
     }
 
+    fn allow_quiet(&mut self, _: usize) {
+        self.lock().allows_quiet = true;
+    }
+
     fn next_at(&self) -> Option<Instant> {
-        let has_more = !self.lock().volleys.is_empty();
+        let has_more = self.lock().volleys.iter().any(|(came, _)| came.is_none());
         has_more.then(|| self.now())
     }
 

@@ -136,8 +136,9 @@ impl Sockets {
             Event::Delivered(Delivery::Volley(Volley { link: [from, to], .. }))
                 if self.kernel(to).lock().shed.contains(&from) => {}
             Event::Delivered(Delivery::Volley(volley)) => {
-                self.woken.push(Woken::Node(volley.link[1]));
-                self.kernel(volley.link[1]).lock().take_volley(volley);
+                let to = volley.link[1];
+                let wakes = self.kernel(to).lock().take_volley(now, volley);
+                self.woken.extend(wakes.then_some(Woken::Node(to)));
             }
             Event::Acknowledged(end, bytes) => self.acknowledge(end, bytes),
         }

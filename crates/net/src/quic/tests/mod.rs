@@ -5,6 +5,7 @@ mod hostile;
 mod lines;
 mod outages;
 mod packets;
+mod quiet;
 
 use std::mem;
 use std::net::SocketAddr;
