@@ -235,6 +235,12 @@ impl Link {
         Some(arrives)
     }
 
+    /// What `land_volley` takes at least for whole datagrams, unless the line has no room for all.
+    pub fn landing_time(&self, bytes: usize, stride: usize) -> Duration {
+        let time = |line: Queue| line.wire_time(stride + DATAGRAM_OVERHEAD_BYTES) * (bytes / stride.max(1)) as u32;
+        self.line(Way::In).map_or(Duration::ZERO, time)
+    }
+
     /// When a datagram that fits one network packet has left the writer's line and the link's own queue. `None` if it
     /// is lost or finds either full.
     pub fn send_datagram(&mut self, mut sent: Duration, bytes: usize) -> Option<Duration> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,12 @@ const STAMP_BYTES: usize = size_of::<u64>() + size_of::<NodeId>();
 const DATAGRAM_BYTES_MAX: usize = 1472;
 /// The rest waits in the kernel, which drops what it has no room for.
 const HELD_BYTES_MAX: usize = 8 << 20;
+/// A volley is booked on the node's line, as of its true time, only once it can have crossed it. That spares a wake-up
+/// which only the lab would cause. The bound is for a narrow line, which may take just the first datagrams.
+const BOOKING_DELAY_MAX: Duration = Duration::from_millis(2);
+/// Long volleys take turns with so many buffers, since fresh memory costs a fault for each page.
+const SPARES_MAX: usize = 2;
+const LONG_BYTES: Range<usize> = 16 << 10..64 << 10;
 
 pub struct FaultyDatagrams<D> {
     real: D,
@@ -35,6 +42,7 @@ pub struct FaultyDatagrams<D> {
     held_bytes: usize,
     /// Kept to spare each send an allocation.
     stamped: Vec<u8>,
+    spares: Vec<Vec<u8>>,
 }
 
 /// What the link has left of datagrams that were sent together. They arrive with the last.
@@ -46,6 +54,8 @@ struct Volley {
     stride: usize,
     /// It has its place on this node's line.
     landed: bool,
+    /// How long that can wait.
+    booking_delay: Duration,
     /// The node does not wake for it, here as on a real network.
     is_quiet: bool,
 }
@@ -62,6 +72,7 @@ impl<D: Datagrams> FaultyDatagrams<D> {
             reached: BTreeMap::new(),
             held_bytes: 0,
             stamped: Vec::new(),
+            spares: Vec::new(),
         }
     }
 
@@ -69,7 +80,11 @@ impl<D: Datagrams> FaultyDatagrams<D> {
         self.real.receive_timed(|quiet_since, from, batch| {
             let datagrams: Vec<_> = batch.datagrams().filter_map(<[u8]>::split_first_chunk::<STAMP_BYTES>).collect();
             for together in datagrams.chunk_by(|(a, _), (b, _)| a == b) {
-                if let Some((reaches, volley)) = Volley::launch(&mut self.links, from, quiet_since, together) {
+                let bytes = match together.len() * together[0].1.len() {
+                    bytes if !LONG_BYTES.contains(&bytes) => Vec::with_capacity(bytes),
+                    _ => self.spares.pop().unwrap_or_else(|| Vec::with_capacity(LONG_BYTES.end)),
+                };
+                if let Some((reaches, volley)) = Volley::launch(&mut self.links, (from, quiet_since), together, bytes) {
                     let reached = self.reached.entry(volley.peer).or_default();
                     *reached = reaches.max(*reached);
                     self.volleys_launched += 1;
@@ -117,6 +132,10 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
             if volley.landed || !link.has_line() {
                 let batch = Batch { bytes: &volley.bytes, stride: volley.stride };
                 deliver(volley.is_quiet.then(|| clock::instant(at)), volley.from, batch);
+                if volley.bytes.capacity() == LONG_BYTES.end && self.spares.len() < SPARES_MAX {
+                    volley.bytes.clear();
+                    self.spares.push(volley.bytes);
+                }
             } else if let Some(arrives) = volley.land(at, link) {
                 self.held_bytes += volley.bytes.len();
                 self.travelling.insert((arrives, number), volley);
@@ -129,8 +148,14 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
     }
 
     fn next_at(&self) -> Option<Instant> {
-        let loud = self.travelling.iter().find(|(_, volley)| !volley.is_quiet);
-        let arrival = loud.map(|(&(arrives, _), _)| clock::instant(arrives));
+        let mut soonest = None;
+        for (&(at, _), volley) in self.travelling.iter().filter(|(_, volley)| !volley.is_quiet) {
+            if soonest.is_some_and(|soonest| soonest <= at) {
+                break;
+            }
+            soonest = soonest.into_iter().chain([at + volley.booking_delay]).min();
+        }
+        let arrival = soonest.map(clock::instant);
         arrival.into_iter().chain(self.real.next_at().filter(|_| self.held_bytes < HELD_BYTES_MAX)).min()
     }
 
@@ -151,28 +176,26 @@ impl Volley {
     /// Returns it with the time at which it reaches the reader's line, unless nothing is left of it.
     fn launch(
         links: &mut Links,
-        from: Remote,
-        quiet_since: Option<Instant>,
+        (from, quiet_since): (Remote, Option<Instant>),
         datagrams: &[(&[u8; STAMP_BYTES], &[u8])],
+        mut bytes: Vec<u8>,
     ) -> Option<(Duration, Volley)> {
         let (stamp, first) = datagrams[0];
         let (sent_ns, peer) = decode::<Stamp>(stamp).ok().filter(|&(_, peer)| links.is_neighbour(peer))?;
         let now = clock::now();
         let came = quiet_since.map_or(now, |since| now.saturating_sub(since.elapsed()));
         let sent = if links.is_abroad(peer) { came } else { Duration::from_nanos(sent_ns).min(now) };
-        let mut bytes = Vec::with_capacity(datagrams.len() * first.len());
         datagrams.iter().for_each(|(_, datagram)| bytes.extend_from_slice(datagram));
-        let reaches = links.incoming(peer).send_volley(sent, &mut bytes, first.len())?;
-        Some((
-            reaches,
-            Volley { peer, from, sent, bytes, stride: first.len(), landed: false, is_quiet: quiet_since.is_some() },
-        ))
+        let (link, stride, is_quiet) = (links.incoming(peer), first.len(), quiet_since.is_some());
+        let reaches = link.send_volley(sent, &mut bytes, stride)?;
+        let booking_delay = link.landing_time(bytes.len(), stride).min(BOOKING_DELAY_MAX);
+        Some((reaches, Volley { peer, from, sent, bytes, stride, landed: false, booking_delay, is_quiet }))
     }
 
     /// Cuts off what the line has no room for. Returns when the rest has crossed it, if anything is left.
     fn land(&mut self, at: Duration, link: &Link) -> Option<Duration> {
         let arrives = link.land_volley(at, &mut self.bytes, self.stride)?;
-        self.landed = true;
+        (self.landed, self.booking_delay) = (true, Duration::ZERO);
         Some(arrives)
     }
 }
