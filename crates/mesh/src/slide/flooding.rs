@@ -27,7 +27,7 @@ impl Slide {
         let answer = Frame::Has { round, serial, has };
         if has != before {
             self.links.keep(now, call);
-            self.links.confirm(call, &answer, bytes, false);
+            self.links.confirm(call, &answer, bytes);
         } else if is_question || has.is_none() {
             // An answer that is left out is made up for by the next.
             self.reply(now, call, &answer);

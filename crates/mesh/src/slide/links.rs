@@ -124,9 +124,8 @@ impl Links {
     }
 
     /// For the answer to a frame that has brought so much new, verified data.
-    pub fn confirm(&mut self, connection: Connection, frame: &Frame, bytes: usize, is_quiet: bool) {
-        let transmit = Transmit { taken_bytes: bytes as u32, is_quiet, ..frame.encode() };
-        self.outputs.push_back(Output::Send(connection, transmit));
+    pub fn confirm(&mut self, connection: Connection, frame: &Frame, bytes: usize) {
+        self.outputs.push_back(Output::Send(connection, Transmit { taken_bytes: bytes as u32, ..frame.encode() }));
     }
 
     /// For reports and floods. They are dropped if the connection has ended or has used up its control budget.

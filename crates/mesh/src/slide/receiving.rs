@@ -43,9 +43,7 @@ impl Slide {
     ) {
         self.links.keep(now, upstream.call);
         let frame = Frame::Taken { packet: packet.id(), height: height.map(Into::into) };
-        // In the scheduled mode it opens the upstream node's window.
-        let is_quiet = packet.forwarding_graph().is_some();
-        self.links.confirm(upstream.call, &frame, packet.packet().wire_bytes(), is_quiet);
+        self.links.confirm(upstream.call, &frame, packet.packet().wire_bytes());
         let statement = self.ledger.take(upstream.call.peer, incarnation, packet.id());
         self.owe_custody(now, upstream, statement);
     }

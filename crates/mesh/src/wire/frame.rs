@@ -100,7 +100,7 @@ impl Frame {
         // Whoever keeps the frame counts only its length, so it gets no more room than that.
         let mut head = Vec::with_capacity(borsh::object_length(self).expect("nothing is written"));
         self.serialize(&mut head).expect("writing to memory cannot fail");
-        let (invited_frames, is_quiet) = (self.invited_frames(), matches!(self, Frame::Pong(_) | Frame::Custody(_)));
+        let (invited_frames, is_quiet) = (self.invited_frames(), self.is_quiet());
         let bare = Transmit { head: head.into(), invited_frames, is_quiet, ..Transmit::default() };
         match self {
             Frame::Offer { packet, .. } | Frame::Flood(packet) => {
@@ -111,6 +111,11 @@ impl Frame {
             }
             _ => bare,
         }
+    }
+
+    /// A confirmation without a height may be the scheduled mode's, where it opens a window.
+    fn is_quiet(&self) -> bool {
+        matches!(self, Frame::Taken { height: Some(_), .. } | Frame::Custody(_) | Frame::Pong(_))
     }
 
     /// In a round an honest neighbour can bring copies at any pace, so each `Has` invites the next.
