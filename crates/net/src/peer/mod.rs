@@ -3,6 +3,7 @@
 pub mod address;
 pub mod bodies;
 pub mod buffer_budget;
+pub mod call_budget;
 pub mod cookie;
 pub mod frame_budget;
 pub mod identity;

@@ -14,9 +14,10 @@ use scree_base::NodeId;
 use scree_mesh::limits::KEEP_TIME;
 use scree_mesh::{Connection, Input, Side};
 
+use crate::peer::call_budget::HANDSHAKE_GAP;
 use crate::peer::cookie::Voucher;
 use crate::peer::frame_budget::SHED_TIME;
-use crate::peer::sockets::{CALLS_MAX, Class, HANDSHAKE_GAP, Peer, Purpose, Socket};
+use crate::peer::sockets::{CALLS_MAX, Class, Peer, Purpose, Socket};
 use crate::peer::warnings::Warnings;
 use crate::{Cookie, SocketId, System, TransportKind};
 
@@ -223,9 +224,11 @@ impl Peers {
         let (is_vouched, is_contested) = (peer.is_vouched(cookie), peer.rivals(cookie).next().is_some());
         let (is_hasty, is_guarded) = (peer.note_call(now, cookie), Some(now) < peer.guarded_until);
         let is_admitted = (is_vouched || !is_guarded) && peer.allowance(transport, is_vouched).is_due(now);
-        if is_admitted {
-            let gap = if is_vouched && now < peer.kept_until { HANDSHAKE_GAP } else { self.take_turn(now, node) };
-            self.peer(now, node).allowance(transport, is_vouched).spend(now, gap);
+        if is_admitted && is_vouched && now < peer.kept_until {
+            peer.allowance(transport, is_vouched).spend(now);
+        } else if is_admitted {
+            let turn = self.take_turn(now, node);
+            self.peer(now, node).allowance(transport, is_vouched).spend_as_stranger(now, turn);
         }
         if is_contested || !is_vouched && (!is_admitted || is_hasty || Some(now) < self.wary_until) {
             self.inquire(now, node);

@@ -10,6 +10,7 @@ use scree_base::RateLimit;
 use scree_mesh::Side;
 use scree_mesh::limits::DIAL_PRECEDENCE;
 
+use crate::peer::call_budget::{CallBudget, HANDSHAKE_BURST, HANDSHAKE_GAP};
 use crate::peer::cookie::Voucher;
 use crate::peer::frame_budget::FrameBudget;
 use crate::{Cookie, SocketId};
@@ -25,14 +26,12 @@ const ANSWERED_DIAL_AGE_MAX: Duration = Duration::from_secs(10);
 const AGE_DOUBLINGS_MAX: u32 = 4;
 /// A dial that took longer has probably been repeated, and tells nothing of the round trip.
 const ROUND_TRIP_MAX: Duration = Duration::from_micros(312_500);
-/// Twice the pace of an honest dialler. At under a millisecond each, a neighbour can claim 2% of a core.
-pub(crate) const HANDSHAKE_GAP: Duration = Duration::from_millis(50);
 /// A link on which one takes no longer has room for a few a second.
 const QUICK_HANDSHAKE_MAX: Duration = Duration::from_millis(200);
 /// Between dials over QUIC on such a link, and on any other.
 const QUICK_GAPS_MAX: u32 = 8;
 const GAPS_MAX: u32 = 80;
-const HANDSHAKE_BURST: u32 = 2 * ATTEMPTS_MAX as u32;
+const _: () = assert!(HANDSHAKE_BURST == 2 * ATTEMPTS_MAX as u32);
 /// A neighbour that has restarted need not wait for an inquiry to end its old call.
 pub(crate) const CALLS_MAX: usize = 2;
 /// One for each connection that a neighbour can have, and one that has ended.
@@ -89,7 +88,7 @@ pub(crate) struct Peer {
     /// Whether or not it was let in.
     last_call: Option<(Cookie, Instant)>,
     /// By transport, and by whether the calls are vouched for.
-    calls: [[RateLimit<Instant>; 2]; 2],
+    calls: [[CallBudget; 2]; 2],
     /// By transport.
     dials: [RateLimit<Instant>; 2],
     /// Of our latest dial that got through.
@@ -133,7 +132,7 @@ impl Peer {
             cookie: (Cookie::draw(), now),
             voucher: None,
             last_call: None,
-            calls: [[LIMIT; 2], [LIMIT; 2]],
+            calls: [(); 2].map(|()| [CallBudget::new(), CallBudget::new()]),
             dials: [LIMIT; 2],
             handshake_time: None,
             quic_dials: (0, now),
@@ -200,7 +199,7 @@ impl Peer {
         self.calls().filter(move |&(_, other)| other != cookie).map(|(socket, _)| socket)
     }
 
-    pub fn allowance(&mut self, transport: TransportKind, is_vouched: bool) -> &mut RateLimit<Instant> {
+    pub fn allowance(&mut self, transport: TransportKind, is_vouched: bool) -> &mut CallBudget {
         &mut self.calls[transport as usize][usize::from(is_vouched)]
     }
 

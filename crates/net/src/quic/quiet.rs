@@ -20,7 +20,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use quinn_udp::{RecvMeta, UdpSocketState};
 
 use super::parity::{BYTES_PLACE, HEADER_BYTES, PIECES_PLACE, QUIET_MARK};
-use crate::listen;
+use crate::{Batch, listen};
 
 /// Of a marked datagram with its copies. More wake the node all the same.
 const BATCH_BYTES_MAX: usize = 1536;
@@ -31,7 +31,7 @@ const BATCHES_PER_TURN_MAX: usize = 32;
 const ALERT_TIME: Duration = Duration::from_secs(2);
 
 pub(super) struct Quiet {
-    pub udp: UdpSocket,
+    udp: UdpSocket,
     state: UdpSocketState,
     prefix_bytes: usize,
     alert_until: Option<Instant>,
@@ -40,6 +40,18 @@ pub(super) struct Quiet {
     unheard: VecDeque<(RecvMeta, Vec<u8>)>,
     /// The last read has left some behind.
     pub has_more: bool,
+}
+
+impl Batch<'_> {
+    /// The kernel may have joined several datagrams. Their length is a multiple of a marked one's only if all are marked.
+    pub fn is_quiet(self) -> bool {
+        let Some(header) = self.bytes.first_chunk::<HEADER_BYTES>() else { return false };
+        let packet_bytes = usize::from(u16::from_le_bytes([header[BYTES_PLACE], header[BYTES_PLACE + 1]]));
+        let marked_bytes = HEADER_BYTES + packet_bytes.next_multiple_of(2) + QUIET_MARK.len();
+        header[PIECES_PLACE] == 1
+            && self.bytes.len() <= BATCH_BYTES_MAX
+            && self.bytes.len().is_multiple_of(marked_bytes)
+    }
 }
 
 impl Quiet {
@@ -91,15 +103,7 @@ fn steer(socket: &UdpSocket, program: &[sock_filter]) -> io::Result<()> {
     Ok(setsockopt(socket, sockopt::AttachReusePortCbpf, &program)?)
 }
 
-/// The kernel may have joined several datagrams. Their length is a multiple of a marked one's only if all are marked.
-pub(super) fn is_marked(batch: &[u8]) -> bool {
-    let Some(header) = batch.first_chunk::<HEADER_BYTES>().filter(|it| it[PIECES_PLACE] == 1) else { return false };
-    let piece_bytes =
-        usize::from(u16::from_le_bytes([header[BYTES_PLACE], header[BYTES_PLACE + 1]])).next_multiple_of(2);
-    batch.len() <= BATCH_BYTES_MAX && batch.len().is_multiple_of(HEADER_BYTES + piece_bytes + QUIET_MARK.len())
-}
-
-/// The same for the kernel.
+/// As [`Batch::is_quiet`].
 fn by_mark(prefix_bytes: usize) -> [sock_filter; 17] {
     let load = |place: usize| step(BPF_LD | BPF_B | BPF_ABS, (prefix_bytes + place) as u32);
     [

@@ -16,11 +16,11 @@ use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
 use super::filter;
 use super::mtu::DATAGRAM_BYTES_MIN;
-use super::quiet::{self, Quiet};
+use super::quiet::Quiet;
 use crate::peer::address::{can_call_from, canonical};
 use crate::peer::warnings::Warnings;
 use crate::tcp::socket::DatagramWatch;
-use crate::{Tcp, listen};
+use crate::{Batch, Tcp, listen};
 
 /// As far as TCP's own buffers grow. The system's `rmem_max` and `wmem_max` may allow less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
@@ -38,13 +38,6 @@ const BYTES_PER_TURN: usize = 512 << 10;
 /// Each datagram can open a group of parity however short it is, and the kernel hands over dozens as one batch.
 const DATAGRAM_WEIGHT_BYTES_MIN: usize = 256;
 const BATCH_WEIGHT_BYTES_MIN: usize = 2 * DATAGRAM_WEIGHT_BYTES_MIN;
-
-/// Datagrams laid end to end. All but the last are `stride` bytes long.
-#[derive(Clone, Copy, Debug)]
-pub struct Batch<'a> {
-    pub bytes: &'a [u8],
-    pub stride: usize,
-}
 
 /// Where datagrams come from or go to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,21 +105,6 @@ struct Socket {
 impl From<SocketAddr> for Remote {
     fn from(address: SocketAddr) -> Remote {
         Remote { address, local_ip: None, spare_port: None }
-    }
-}
-
-impl<'a> Batch<'a> {
-    pub fn datagrams(self) -> std::slice::Chunks<'a, u8> {
-        self.bytes.chunks(self.stride.max(1))
-    }
-
-    /// For a layer that has no kernel to [tell](Datagrams::allow_quiet).
-    pub fn is_quiet(self) -> bool {
-        quiet::is_marked(self.bytes)
-    }
-
-    fn weight_bytes(self) -> usize {
-        self.bytes.len().max(BATCH_WEIGHT_BYTES_MIN).max(self.datagrams().len() * DATAGRAM_WEIGHT_BYTES_MIN)
     }
 }
 
@@ -372,7 +350,7 @@ impl Datagrams for Udp {
                     while let Some((meta, bytes)) = self.quiet.as_mut().and_then(|quiet| quiet.poll(until)) {
                         hear(Some(own), &meta, &bytes, true);
                     }
-                    turn_bytes += Batch { bytes: &slot[..meta.len], stride: meta.stride }.weight_bytes();
+                    turn_bytes += weight_bytes(Batch { bytes: &slot[..meta.len], stride: meta.stride });
                     hear((place == 0).then_some(own), meta, &slot[..meta.len], false);
                 }
             }
@@ -402,13 +380,16 @@ impl Datagrams for Udp {
         self.sockets.retain(|socket| socket.spare_port != Some(number));
     }
 
-    /// Calls come only to the port that listens.
+    /// Calls come only to the port that listens. Its quiet socket needs no filter, since a flood is turned away from there.
     fn shed(&mut self, sources: &[SocketAddr]) {
-        let mut sockets = [&self.sockets[0].udp].into_iter().chain(self.quiet.iter().map(|quiet| &quiet.udp));
-        if let Err(error) = sockets.try_for_each(|socket| filter::drop_from(socket, sources)) {
+        if let Err(error) = filter::drop_from(&self.sockets[0].udp, sources) {
             self.warnings.warn(format_args!("cannot filter datagrams: {error}"));
         }
     }
+}
+
+fn weight_bytes(batch: Batch) -> usize {
+    batch.bytes.len().max(BATCH_WEIGHT_BYTES_MIN).max(batch.datagrams().len() * DATAGRAM_WEIGHT_BYTES_MIN)
 }
 
 /// The kernel goes by the clock that can be set, so this may be far off.

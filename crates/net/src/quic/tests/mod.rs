@@ -216,10 +216,16 @@ impl Pair {
     }
 
     fn on(system: &System) -> Pair {
+        Pair::between(NEAR, system)
+    }
+
+    fn between(near: NodeId, system: &System) -> Pair {
         let key = |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]);
-        let (root, topology) = (SecretKey::from_seed([255; 32]), Topology { relays: 0, links: vec![(NEAR, FAR)] });
+        let topology = Topology { relays: near.is_relay().into(), links: vec![(near, FAR)] };
+        let root = SecretKey::from_seed([255; 32]);
+        let peers = [near, FAR].map(|node| Peers::on(system.clone(), node));
         let authority = Authority::new(root.clone(), topology, |node| key(node).public()).unwrap();
-        let [near, far] = [(NEAR, FAR), (FAR, NEAR)].map(|(node, peer)| {
+        let [near, far] = [(near, FAR), (FAR, near)].map(|(node, peer)| {
             let charter = authority.charter(node).verify(&root.public().signing).unwrap();
             Quic::on(
                 system.clone(),
@@ -227,13 +233,7 @@ impl Pair {
                 Identity { charter, key: key(node), addresses: [(peer, ADDRESS)].into() },
             )
         });
-        Pair {
-            near,
-            far,
-            peers: [NEAR, FAR].map(|node| Peers::on(system.clone(), node)),
-            system: system.clone(),
-            deadline: system.now() + PATIENCE,
-        }
+        Pair { near, far, peers, system: system.clone(), deadline: system.now() + PATIENCE }
     }
 
     fn connected() -> Pair {

@@ -1,4 +1,4 @@
-//! Which packets may leave a relay asleep.
+//! Which packets may leave a relay asleep, and what does not wake it.
 
 use super::lines::{Rig, WIDE};
 use super::*;
@@ -51,4 +51,29 @@ fn a_neighbour_that_waits_for_its_window_is_woken() {
     (0..8).for_each(|_| rig.pair.send(vec![0; 100_000].into()));
     rig.run(WIDE.delay_ms + 10, 0);
     assert_eq!(answer(&mut rig, call, &[true], 1), [false]);
+}
+
+#[test]
+fn a_caller_that_is_shed_gets_nothing_and_has_no_timer_until_its_term_ends() {
+    let (clock, flooder) = (lines::Clock::new(), NodeId::relay(0));
+    let mut pair = Pair::between(flooder, &System::simulated(clock.clone()));
+    let tick = |ms| clock.set(clock.now() + Duration::from_millis(ms));
+    pair.near.dial(&mut pair.peers[0], clock.now(), FAR);
+    while !pair.peers[1].is_connected(flooder) {
+        tick(1);
+        pair.turn(|_| {});
+    }
+    (0..200).for_each(|_| pair.send(vec![0; 5].into()));
+    let frames = (0..10).flat_map(|_| (tick(1), pair.turn(|_| {})).1);
+    let Some(Input::Frame(call, _)) = frames.last() else { panic!("the flood arrives") };
+    let Pair { far, peers: [_, peers], .. } = &mut pair;
+    far.send(peers, call, Transmit { head: vec![0; 5].into(), ..Transmit::default() });
+    let is_active = [0, 3900, 100].map(|ms| {
+        tick(ms);
+        far.receive(peers, clock.now());
+        peers.settle(clock.now());
+        far.flush(peers);
+        [!far.outlet.datagrams.outgoing.is_empty(), far.next_at().is_some()]
+    });
+    assert_eq!(is_active, [[false; 2], [false; 2], [true; 2]]);
 }
