@@ -8,7 +8,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::io::Errno;
@@ -16,10 +16,11 @@ use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
 use super::filter;
 use super::mtu::DATAGRAM_BYTES_MIN;
+use super::quiet::Quiet;
 use crate::peer::address::{can_call_from, canonical};
 use crate::peer::warnings::Warnings;
 use crate::tcp::socket::DatagramWatch;
-use crate::{Tcp, listen};
+use crate::{Batch, Tcp, listen};
 
 /// As far as TCP's own buffers grow. The system's `rmem_max` and `wmem_max` may allow less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
@@ -37,13 +38,6 @@ const BYTES_PER_TURN: usize = 512 << 10;
 /// Each datagram can open a group of parity however short it is, and the kernel hands over dozens as one batch.
 const DATAGRAM_WEIGHT_BYTES_MIN: usize = 256;
 const BATCH_WEIGHT_BYTES_MIN: usize = 2 * DATAGRAM_WEIGHT_BYTES_MIN;
-
-/// Datagrams laid end to end. All but the last are `stride` bytes long.
-#[derive(Clone, Copy, Debug)]
-pub struct Batch<'a> {
-    pub bytes: &'a [u8],
-    pub stride: usize,
-}
 
 /// Where datagrams come from or go to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +58,15 @@ pub trait Datagrams: Send + 'static {
     /// One turn's worth.
     fn receive(&mut self, deliver: impl FnMut(Remote, Batch));
 
+    /// As `receive`. A batch that has woken nobody has the time when it came.
+    fn receive_timed(&mut self, mut deliver: impl FnMut(Option<Instant>, Remote, Batch)) {
+        self.receive(|from, batch| deliver(None, from, batch));
+    }
+
+    /// From now on datagrams that are marked as quiet need not end a wait. Each has so many bytes, an even number, before
+    /// its header. Call it once.
+    fn allow_quiet(&mut self, _prefix_bytes: usize) {}
+
     /// When `receive` is known to have something. Other arrivals wake the wire.
     fn next_at(&self) -> Option<Instant>;
 
@@ -79,6 +82,8 @@ pub trait Datagrams: Send + 'static {
 pub struct Udp {
     /// The one that listens comes first.
     sockets: Vec<Socket>,
+    /// On the port of the first.
+    quiet: Option<Quiet>,
     watch: DatagramWatch,
     /// Empty until the first datagram comes.
     slots: Vec<u8>,
@@ -103,16 +108,6 @@ impl From<SocketAddr> for Remote {
     }
 }
 
-impl<'a> Batch<'a> {
-    pub fn datagrams(self) -> std::slice::Chunks<'a, u8> {
-        self.bytes.chunks(self.stride.max(1))
-    }
-
-    fn weight_bytes(self) -> usize {
-        self.bytes.len().max(BATCH_WEIGHT_BYTES_MIN).max(self.datagrams().len() * DATAGRAM_WEIGHT_BYTES_MIN)
-    }
-}
-
 impl Udp {
     /// Takes the port that `tcp` listens on.
     pub fn beside(tcp: &Tcp) -> io::Result<Udp> {
@@ -123,7 +118,14 @@ impl Udp {
                 "a UDP socket buffer is clamped to {bytes} bytes, which slows QUIC: raise {limit} to {KERNEL_BUFFER_BYTES}"
             );
         }
-        Ok(Udp { sockets: vec![socket], watch, slots: Vec::new(), diverted: None, warnings: Warnings::new() })
+        Ok(Udp {
+            sockets: vec![socket],
+            quiet: None,
+            watch,
+            slots: Vec::new(),
+            diverted: None,
+            warnings: Warnings::new(),
+        })
     }
 
     /// Each arrival of `datagram` sets the flag, and is not delivered.
@@ -274,6 +276,14 @@ impl Datagrams for Option<Udp> {
         self.iter_mut().for_each(|datagrams| datagrams.receive(&mut deliver));
     }
 
+    fn receive_timed(&mut self, mut deliver: impl FnMut(Option<Instant>, Remote, Batch)) {
+        self.iter_mut().for_each(|datagrams| datagrams.receive_timed(&mut deliver));
+    }
+
+    fn allow_quiet(&mut self, prefix_bytes: usize) {
+        self.iter_mut().for_each(|datagrams| datagrams.allow_quiet(prefix_bytes));
+    }
+
     fn next_at(&self) -> Option<Instant> {
         self.as_ref()?.next_at()
     }
@@ -301,6 +311,10 @@ impl Datagrams for Udp {
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
+        self.receive_timed(|_, from, batch| deliver(from, batch));
+    }
+
+    fn receive_timed(&mut self, mut deliver: impl FnMut(Option<Instant>, Remote, Batch)) {
         for socket in &mut self.sockets {
             while let Err(error) = socket.send_backlog(&self.watch) {
                 // A probe is meant to find out that it is too large.
@@ -309,44 +323,79 @@ impl Datagrams for Udp {
                 }
             }
         }
-        let mut turn_bytes = 0;
+        let (own, mut turn_bytes, mut is_quiet_read) = (self.sockets[0].address, 0, false);
+        let mut hear = |own: Option<SocketAddr>, meta: &RecvMeta, bytes: &[u8], is_quiet: bool| {
+            let local_ip = meta.dst_ip.filter(|_| own.is_some_and(|it| it.ip().is_unspecified()));
+            let from = Remote { local_ip: local_ip.map(|ip| ip.to_canonical()), ..canonical(meta.addr).into() };
+            match &self.diverted {
+                Some((datagram, has_come)) if bytes == *datagram => has_come.store(true, Relaxed),
+                _ => deliver(is_quiet.then(|| came_at(meta)), from, Batch { bytes, stride: meta.stride }),
+            }
+        };
         while turn_bytes < BYTES_PER_TURN && self.watch.is_readable.swap(false, Relaxed) {
             if self.slots.is_empty() {
                 self.slots = vec![0; SLOTS * SLOT_BYTES];
             }
-            let mut slots: Vec<_> = self.slots.chunks_mut(SLOT_BYTES).map(IoSliceMut::new).collect();
+            let mut chunks = self.slots.chunks_mut(SLOT_BYTES);
+            let mut slots: [_; SLOTS] =
+                std::array::from_fn(|_| IoSliceMut::new(chunks.next().expect("it has so many")));
             for (place, socket) in self.sockets.iter().enumerate() {
-                let listens_on_all = place == 0 && socket.address.ip().is_unspecified();
                 let mut metas = [RecvMeta::default(); SLOTS];
                 let count = socket.state.recv((&socket.udp).into(), &mut slots, &mut metas).unwrap_or(0);
                 self.watch.is_readable.fetch_or(count == SLOTS, Relaxed);
+                // Second, so that it has all that came before these.
+                self.quiet.iter_mut().filter(|_| !std::mem::replace(&mut is_quiet_read, true)).for_each(Quiet::read);
                 for (slot, meta) in slots.iter().zip(&metas).take(count) {
-                    let batch = Batch { bytes: &slot[..meta.len], stride: meta.stride };
-                    let local_ip = meta.dst_ip.filter(|_| listens_on_all).map(|ip| ip.to_canonical());
-                    turn_bytes += batch.weight_bytes();
-                    match &self.diverted {
-                        Some((datagram, has_come)) if batch.bytes == *datagram => has_come.store(true, Relaxed),
-                        _ => deliver(Remote { address: canonical(meta.addr), local_ip, spare_port: None }, batch),
+                    let until = meta.timestamp.unwrap_or(Duration::MAX);
+                    while let Some((meta, bytes)) = self.quiet.as_mut().and_then(|quiet| quiet.poll(until)) {
+                        hear(Some(own), &meta, &bytes, true);
                     }
+                    turn_bytes += weight_bytes(Batch { bytes: &slot[..meta.len], stride: meta.stride });
+                    hear((place == 0).then_some(own), meta, &slot[..meta.len], false);
                 }
             }
         }
+        let Some(quiet) = &mut self.quiet else { return };
+        if !is_quiet_read {
+            quiet.read();
+        }
+        std::iter::from_fn(|| quiet.poll(Duration::MAX)).for_each(|(meta, bytes)| hear(Some(own), &meta, &bytes, true));
+        if let Err(error) = quiet.end_turn(self.watch.is_readable.load(Relaxed)) {
+            self.warnings.warn(format_args!("cannot sort datagrams any more: {error}"));
+            self.quiet = None;
+        }
+    }
+
+    fn allow_quiet(&mut self, prefix_bytes: usize) {
+        let quiet = Quiet::beside(&self.sockets[0].udp, prefix_bytes, KERNEL_BUFFER_BYTES);
+        self.quiet = quiet.inspect_err(|error| tracing::debug!("every datagram will wake this node: {error}")).ok();
     }
 
     fn next_at(&self) -> Option<Instant> {
-        self.watch.is_readable.load(Relaxed).then(Instant::now)
+        let has_more = self.watch.is_readable.load(Relaxed) || self.quiet.as_ref().is_some_and(|it| it.has_more);
+        has_more.then(Instant::now)
     }
 
     fn close_spare_port(&mut self, number: u64) {
         self.sockets.retain(|socket| socket.spare_port != Some(number));
     }
 
-    /// Calls come only to the socket that listens.
+    /// Calls come only to the port that listens. Its quiet socket needs no filter, since a flood is turned away from there.
     fn shed(&mut self, sources: &[SocketAddr]) {
         if let Err(error) = filter::drop_from(&self.sockets[0].udp, sources) {
             self.warnings.warn(format_args!("cannot filter datagrams: {error}"));
         }
     }
+}
+
+fn weight_bytes(batch: Batch) -> usize {
+    batch.bytes.len().max(BATCH_WEIGHT_BYTES_MIN).max(batch.datagrams().len() * DATAGRAM_WEIGHT_BYTES_MIN)
+}
+
+/// The kernel goes by the clock that can be set, so this may be far off.
+fn came_at(meta: &RecvMeta) -> Instant {
+    let (now, age) = (Instant::now(), meta.timestamp.and_then(|at| (SystemTime::UNIX_EPOCH + at).elapsed().ok()));
+    age.and_then(|age| now.checked_sub(age)).unwrap_or(now)
 }
 
 #[cfg(test)]
@@ -355,6 +404,7 @@ mod tests {
 
     use super::*;
     use crate::Identity;
+    use crate::quic::{Cut, Protector};
 
     /// With its port.
     fn listen(ip: &str) -> (Udp, u16) {
@@ -408,6 +458,63 @@ mod tests {
             victim.shed(&[]);
             assert_eq!(pass(&mut pest, to, &mut victim).address, from_pest.address);
         }
+    }
+
+    fn datagrams(bytes: usize, checks: usize, is_quiet: bool) -> (Vec<u8>, usize) {
+        let mut protector = Protector::default();
+        let batch = protector.protect(&mut vec![7; bytes], Cut { checks, is_quiet, ..Cut::default() });
+        (batch.bytes.to_vec(), batch.stride)
+    }
+
+    /// Sends them, and returns for each whether it has come quietly. Loopback delivers before the send returns.
+    fn sort(udp: &mut Udp, to: Remote, batches: &[(Vec<u8>, usize)]) -> Vec<bool> {
+        batches.iter().for_each(|(bytes, stride)| udp.send(to, Batch { bytes, stride: *stride }).unwrap());
+        let (began, mut heard) = (Instant::now(), Vec::new());
+        while heard.len() < batches.len() && began.elapsed().as_secs() < 30 {
+            udp.watch.is_readable.store(true, Relaxed);
+            udp.receive_timed(|came, _, batch| {
+                assert_eq!(batch.bytes, batches[heard.len()].0);
+                heard.push(came.is_some());
+            });
+        }
+        heard
+    }
+
+    #[test]
+    fn the_kernel_sets_just_the_marked_datagrams_aside() {
+        for (own, ip) in [("127.0.0.1", "127.0.0.1"), ("::", "127.0.0.1"), ("::", "::1")] {
+            let (mut udp, port) = listen(own);
+            udp.allow_quiet(0);
+            let to = at(ip, port);
+            for (bytes, checks) in [30, 31, 255, 256, 399].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+                for is_quiet in [true, false] {
+                    let (bytes, stride) = datagrams(bytes, checks, is_quiet);
+                    assert_eq!(Batch { bytes: &bytes, stride }.is_quiet(), is_quiet);
+                    assert_eq!(sort(&mut udp, to, &[(bytes, stride)]), [is_quiet]);
+                }
+            }
+            let ((quiet, stride), (loud, _)) = (datagrams(40, 0, true), datagrams(40, 0, false));
+            for other in [([quiet, loud].concat(), stride), datagrams(5000, 0, true), (vec![1; 3], 3)] {
+                assert_eq!(sort(&mut udp, to, &[other]), [false]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_flood_of_quiet_datagrams_cannot_fill_their_socket_unseen() {
+        let (mut udp, port) = listen("127.0.0.1");
+        udp.allow_quiet(0);
+        let (to, quiet) = (at("127.0.0.1", port), datagrams(40, 0, true));
+        assert_eq!(sort(&mut udp, to, &vec![quiet.clone(); 100]), [true; 100]);
+        assert_eq!(sort(&mut udp, to, &[quiet]), [false]);
+    }
+
+    #[test]
+    fn a_port_with_two_sockets_is_still_refused_to_another_node() {
+        let (mut udp, port) = listen("127.0.0.1");
+        udp.allow_quiet(0);
+        assert!(udp.quiet.is_some());
+        assert_eq!(listen::udp(at("127.0.0.1", port).address).unwrap_err().kind(), ErrorKind::AddrInUse);
     }
 
     #[test]
