@@ -74,7 +74,7 @@ So it is refused only before 1.82, or with that setting. `Refused` could not be 
 ## The mark that went back
 
 It was suspected that a reader which began before its own `after` repeats a confirmation with a mark that does not cover it. Rust did: position 3 with the mark of 1
-(`crates/api/tests/reminders.rs`). After a rollback between the two, that confirms messages which nobody has read. Python repeated each request whole, but made a first confirmation with the earlier mark.
+(`crates/api/tests/readers.rs`). After a rollback between the two, that confirms messages which nobody has read. Python repeated each request whole, but made a first confirmation with the earlier mark.
 Both now keep the later mark.
 
 ## Windows text
