@@ -1,11 +1,15 @@
 //! What befalls one stream stops no other.
 
-use std::fs;
+use std::sync::{Arc, mpsc};
+use std::{fs, thread};
 
+use scree_net::Tcp;
+use scree_node::Config;
+use scree_node::courier::{Courier, Direct};
 use tonic::Code;
 
 use super::{accept, init, leave_out, message, read, running, save, submit};
-use crate::mesh::{Mesh, wait_until};
+use crate::mesh::{Mesh, PATIENCE, wait_until};
 
 #[test]
 fn a_stream_whose_folder_cannot_be_opened_holds_up_no_other_and_opens_once_it_can() {
@@ -66,7 +70,7 @@ fn a_stream_that_has_lost_its_anchor_stops_alone_and_is_reinstated_by_name() {
     wait_until("it stops", || mesh.status("sender")["streams"]["history"]["state"] == "stopped");
     assert!(mesh.await_findings("sender", &["stopped"]).1.contains("`--stream history`"));
     (2..5).for_each(|seq| {
-        std::thread::sleep(std::time::Duration::from_millis(300));
+        thread::sleep(std::time::Duration::from_millis(300));
         save(&mesh, "sender", "main", seq);
     });
 
@@ -121,4 +125,28 @@ fn a_full_window_holds_up_no_other_stream() {
     leave_out(&mut mesh, "receiver", "history");
     assert_eq!([2, 3, 4].map(|seq| accept(&mesh, "history", seq)), [true, true, false]);
     (1..5).for_each(|seq| drop(save(&mesh, "sender", "main", seq)));
+}
+
+/// The sender runs in this process, and so until that ends.
+#[test]
+fn a_disk_that_hangs_at_the_start_holds_up_no_other_stream() {
+    let mut mesh = init();
+    ["r0", "r1", "receiver"].into_iter().for_each(|node| mesh.start(node));
+    let (config, (ready, is_ready)) = (mesh.config("sender"), mpsc::channel());
+    let lock_folders = |config: &Config| {
+        while config.endpoint()?.data.ends_with("stream-history") {
+            thread::park();
+        }
+        scree_endpoint::lock_folders(config)
+    };
+    thread::spawn(move || {
+        let (identity, folders) = (config.identity()?, (lock_folders(&config)?, Arc::new(lock_folders) as _));
+        let mut wire = Tcp::new(config.listen()?, &identity)?;
+        let courier = Courier::beside(&mut wire, config.listen, Direct)?;
+        scree_endpoint::run_endpoint(&config, identity, wire, courier, folders, || ready.send(()).unwrap())
+    });
+    is_ready.recv_timeout(PATIENCE).unwrap();
+    save(&mesh, "sender", "main", 1);
+    save(&mesh, "receiver", "results", 1);
+    assert!(mesh.status("sender")["findings"].to_string().contains("history is not open"));
 }
