@@ -5,3 +5,17 @@
 One machine cannot show what tunnels, stolen time and 200 relays on each core do together, and its stand-in is several times too kind.
 With shedding, held calls, larger blocks and the quiet frames, do 100 machines of one core hold 40,000 messages a second among flooders? Is the p99 under 600 ms,
 so that 1,000 are worth their cost? And where does a host's time go now?
+
+## Before the new router
+
+20,000 relays as drawn, with flooders, on seed 730001 for 40 s, by `bench/machines.py`, without link-time optimisation. The machines were shared virtual ones, whose traffic goes through tunnels on their own cores,
+and whose processors differ. The sender had 8 cores, and the receiver and the load 4 each. Each row is one run, in this order. No run broke a promise.
+
+| Build | Stolen from the sender | Saved a second | p50, ms | p99, ms | Median host busy | Its datagrams a second |
+|---|---|---|---|---|---|---|
+| 4ae5ca88 | **55%** | 19,551 | 10,584 | 25,051 | 45% | 850 |
+| 4ae5ca88, with the sender on another machine | 2% | 37,888 | 607 | 1,808 | 50% | 1,118 |
+| c8e918b0, on those machines | 1% | 17,714 | 14,754 | 33,063 | 64% | 1,845 |
+
+**The rate has doubled, but is not quite held, and the p99 is three times too long for 1,000 machines.** The prototype of c8e918b0 with a stock of proved paths had 725 to 1,054 ms on other seeds, and this build has no stock.
+A sender that loses half of its time halves the stream, although it uses only one of its eight cores. One relay host was missing from the last two runs, and the injector lagged by 1, 3 and 8 s.
