@@ -6,16 +6,18 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use axum::Router;
 use itertools::Itertools;
+use scree_api::NO_SUCH_STREAM;
 use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
+use scree_log::Disk;
 use scree_net::Identity;
 use scree_node::Config;
 use scree_stream::{Endpoint, MAIN, Receiver, Report};
 
 use crate::call_error::{CallError, Cause};
-use crate::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config, stream_file, usual_folders};
+use crate::folders::streams::{left_out_among, refuse_streams_in_groups, stream_config, stream_file, usual_folders};
 use crate::receiving::{Receiving, readers};
 use crate::sending::{Sending, submit};
 use crate::stream::{Site, Stream};
@@ -102,7 +104,7 @@ impl Service {
 
 impl Hosted {
     /// No stream is open yet. Also gives those beside `main` that can be opened.
-    pub fn plan(config: &Config, identity: &Identity) -> Result<(Hosted, Carrier, Vec<Planned>)> {
+    pub fn plan(config: &Config, identity: &Identity, data: &dyn Disk) -> Result<(Hosted, Carrier, Vec<Planned>)> {
         refuse_streams_in_groups(config, &identity.charter)?;
         let (mut slots, mut numbered) = (vec![Slot::new(MAIN)], vec![0]);
         let (mut carrier, mut planned) = (Carrier::default(), Vec::new());
@@ -117,8 +119,9 @@ impl Hosted {
             }
             slots.push(slot);
         }
+        let left_out = left_out_among(config, data.list_unsealed().context("cannot list the data folder")?)?;
         let standing = Mutex::new(Standing { identity: identity.clone(), is_fenced: false });
-        let hosted = Hosted { slots, numbered, left_out: left_out_streams(config)?, far_streams: 0.into(), standing };
+        let hosted = Hosted { slots, numbered, left_out, far_streams: 0.into(), standing };
         Ok((hosted, carrier, planned))
     }
 
@@ -160,7 +163,7 @@ impl Hosted {
     /// An empty name is `main`'s.
     pub fn named(&self, name: &str) -> Result<&Slot, CallError> {
         let name = if name.is_empty() { MAIN } else { name };
-        let unknown = || Cause::UnknownName.with(format!("this site has no stream {name:.100}"));
+        let unknown = || Cause::UnknownName.with(format!("{NO_SUCH_STREAM} {name:.100}"));
         self.slots.iter().find(|slot| slot.name == name).ok_or_else(unknown)
     }
 
