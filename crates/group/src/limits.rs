@@ -6,11 +6,21 @@ use std::time::Duration;
 /// Time is counted in ticks that the member has run. So a pause of the whole site times nobody out.
 pub const TICK: Duration = Duration::from_millis(10);
 pub const HEARTBEAT_TICKS: u64 = 2;
+/// A follower campaigns once its leader has been silent for a time between these, and the next one a turn later.
+pub const TIMEOUT_TICKS_MIN: u64 = 10;
+pub const TIMEOUT_TICKS_MAX: u64 = 30;
+pub const TURN_TICKS: u64 = HEARTBEAT_TICKS + 1;
+/// At a start nothing is known of the machines.
+pub const TIMEOUT_TICKS_FIRST: u64 = 20;
+/// A leader that is back within this was only slow, and lengthens the timeout. A longer silence was an outage.
+pub const HICCUP_TICKS_MAX: u64 = 100;
+/// The timeout falls by a tick this often. If it has proved too short, it first stays for ten minutes.
+pub const TIMEOUT_FALL_TICKS: u64 = 100;
+pub const MISTAKE_MEMORY_TICKS: u64 = 60_000;
+/// Between campaigns, while there is no leader.
 pub const ELECTION_TICKS: Range<u64> = 15..30;
 /// Each lost campaign doubles the timeout, so that even a voter that needs seconds to sync is waited for.
 pub const ELECTION_DOUBLINGS_MAX: u32 = 4;
-/// A member that has heard its leader this recently helps nobody to depose it.
-pub const LEASE_TICKS: u64 = 12;
 /// A peer counts as gone after this, and a leader without a majority steps down.
 pub const SILENCE_TICKS: u64 = 30;
 /// A write that takes longer has stalled.
@@ -38,7 +48,7 @@ pub const MARKER_TICKS_MAX: u64 = 25;
 pub const CROSSING_TICKS: u64 = 100;
 pub const DISK_RETRY_TICKS: u64 = 25;
 pub const RESET_RETRY_TICKS: u64 = 100;
-const _: () = assert!(LEASE_TICKS + HEARTBEAT_TICKS < ELECTION_TICKS.start);
+const _: () = assert!(4 * HEARTBEAT_TICKS < TIMEOUT_TICKS_MIN);
 
 /// In ticks. It grows with each use.
 #[derive(Clone, Copy)]

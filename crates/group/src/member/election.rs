@@ -4,11 +4,10 @@ use rand::Rng;
 use scree_base::PublicKey;
 
 use super::peer::{Grant, is_within};
+use super::timeout::Timeout;
 use super::{Member, Refusal};
 use crate::entry::{Point, Rank};
-use crate::limits::{
-    ABSTAIN_TICKS, ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, HEARTBEAT_TICKS, LEASE_TICKS, NUMBER_MAX, STAND_ASIDE_TICKS,
-};
+use crate::limits::{ABSTAIN_TICKS, ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, NUMBER_MAX, STAND_ASIDE_TICKS, TURN_TICKS};
 use crate::replica::{Barrier, Cargo, Id, Round};
 use crate::roster::Seat;
 use crate::wire::{Body, Campaign, Header};
@@ -19,6 +18,7 @@ pub struct Election {
     /// The timer stands still until the term is synced, or slow disks would never finish an election.
     term_stored: Barrier,
     ticks_left: u64,
+    pub timeout: Timeout,
     /// Since it last knew a leader.
     lost_campaigns: u32,
     leader_heard_at: Option<u64>,
@@ -61,8 +61,7 @@ impl Member {
     pub fn handle_hangup(&mut self, from: &PublicKey) {
         let Some(leader) = self.leader().filter(|&leader| leader != self.seat) else { return };
         if self.config.roster.seat_of(from) == Some(leader) {
-            let turn = (self.seat + self.peers.len() - leader - 1) % self.peers.len();
-            (self.election.leader_heard_at, self.election.ticks_left) = (None, turn as u64 * (HEARTBEAT_TICKS + 1));
+            (self.election.leader_heard_at, self.election.ticks_left) = (None, self.ticks_until_turn(leader));
         }
     }
 
@@ -94,9 +93,10 @@ impl Member {
         self.replica.stand_down();
     }
 
-    pub(super) fn note_leader(&mut self) {
+    pub(super) fn note_leader(&mut self, leader: Seat) {
         (self.election.leader_heard_at, self.election.lost_campaigns) = (Some(self.tick), 0);
-        self.restart_timer();
+        self.election.ticks_left = self.election.timeout.ticks() + self.ticks_until_turn(leader);
+        self.peers[leader].has_led = true;
     }
 
     pub(super) fn note_term(&mut self) {
@@ -190,15 +190,16 @@ impl Member {
     }
 
     fn has_lease(&self) -> bool {
-        self.replica.leads() || is_within(self.election.leader_heard_at, LEASE_TICKS, self.tick)
+        self.replica.leads() || is_within(self.election.leader_heard_at, self.election.timeout.lease_ticks(), self.tick)
     }
 
     /// A member with a better log need not wait for its own timeout. Of two that ask at once, one gives way.
+    /// The better one asks again, since the other may have had a lease the first time.
     fn weigh_rival(&mut self, seat: Seat, rival: (Rank, u64, u64)) {
         let end = self.replica.tail().end();
         let own = (end.rank(), end.term, end.index);
         match self.replica.round() {
-            None if rival < own => self.election.ticks_left = 0,
+            None | Some(Round { is_pre_vote: true, .. }) if rival < own => self.election.ticks_left = 0,
             Some(round) if round.is_pre_vote && (rival, self.seat) > (own, seat) => {
                 self.replica.stand_down();
             }
@@ -236,6 +237,11 @@ impl Member {
     fn may_elect_cold(&self) -> bool {
         self.others().all(|seat| self.peers[seat].may_vote(self.tick) || self.election.is_excused(seat))
             && self.has_majority(|seat| self.peers[seat].is_working(self.tick))
+    }
+
+    /// The followers stand in the order of their seats after the leader's, so that they split no vote.
+    fn ticks_until_turn(&self, leader: Seat) -> u64 {
+        ((self.seat + self.peers.len() - leader - 1) % self.peers.len()) as u64 * TURN_TICKS
     }
 
     fn restart_timer(&mut self) {

@@ -13,6 +13,7 @@ mod peer;
 mod proposals;
 mod receive;
 mod report;
+mod timeout;
 mod vouching;
 
 use std::collections::VecDeque;
@@ -145,6 +146,7 @@ impl Member {
         }
         (self.tick, self.next_tick_at) = (self.tick + 1, now + TICK);
         self.replica.writes.tick();
+        self.election.timeout.handle_tick(self.tick);
         if self.is_retired() {
             return;
         }

@@ -15,6 +15,8 @@ pub struct Peer {
     pub is_current: bool,
     /// The tick of its last message under this member's roster.
     pub heard_at: Option<u64>,
+    /// This member has followed it.
+    pub has_led: bool,
     /// The serial in its last message, if that was under another roster.
     pub other_roster: Option<u64>,
     /// The tick of its last status, if that named another stream.

@@ -92,6 +92,9 @@ impl Member {
         if is_new {
             *peer = Peer { incarnation: Some(header.incarnation), ..Peer::default() };
         }
+        if let Some(heard_at) = peer.heard_at.filter(|_| peer.has_led) {
+            self.election.timeout.handle_silence(self.tick, self.tick - heard_at);
+        }
         (peer.heard_at, peer.is_current) = (Some(self.tick), peer.is_current || header.is_current);
         self.election.withdraw_excuse(seat);
         if is_new || id != self.id_of(seat) {
@@ -134,7 +137,7 @@ impl Member {
             self.replica.handle(Id::voter(seat), term, body, Cargo::None);
             return Ok(());
         }
-        self.note_leader();
+        self.note_leader(seat);
         let snapshot = |point| Snapshot { point, state: blobs[0].clone() };
         let (cargo, has_diverged) = match *body {
             Body::Append { .. } | Body::Snapshot(_) | Body::Reset(_) if self.is_full() => return Ok(()),

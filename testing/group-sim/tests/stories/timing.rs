@@ -27,6 +27,74 @@ fn a_leader_that_loses_power_is_replaced_within_a_second() {
     assert!([3, 5].into_iter().all(|seats| longest_wait("power cut", seats, 1, World::cut_power) < 1000));
 }
 
+/// By then the timeout has fallen from where a start sets it.
+const CALM: Millis = 11_000;
+
+#[test]
+fn after_a_calm_that_takes_little_over_a_tenth_of_a_second() {
+    let cut_power = |world: &mut World, leader| {
+        world.run(CALM);
+        world.cut_power(leader);
+    };
+    assert!([3, 5].into_iter().all(|seats| longest_wait("power cut after a calm", seats, 1, cut_power) < 130));
+}
+
+/// Whether that costs the leader its office.
+fn stall_leader(world: &mut World, time: Millis) -> bool {
+    let leader = world.leader().unwrap();
+    let term = world.member(leader).report().term;
+    world.machines[leader].paused_until = world.now + time;
+    world.run(time + 100);
+    world.recover(1000);
+    world.member(leader).report().term != term
+}
+
+#[test]
+fn a_leader_whose_stalls_grow_to_a_quarter_of_a_second_is_kept() {
+    tell(|world, [_, _, _]| {
+        world.run(CALM);
+        assert!([60, 90, 140, 250, 250, 250].into_iter().all(|time| !stall_leader(world, time)));
+    });
+}
+
+#[test]
+fn rare_stalls_cost_one_needless_election_and_no_second() {
+    tell(|world, [_, _, _]| {
+        let elections = [(); 3].map(|()| {
+            world.run(3 * CALM);
+            stall_leader(world, 200)
+        });
+        assert_eq!(elections, [true, false, false]);
+    });
+}
+
+#[test]
+fn an_outage_does_not_slow_the_next_election() {
+    tell(|world, all @ [_, _, _]| {
+        world.run(CALM);
+        assert!(stall_leader(world, 3000));
+        let leader = world.leader().unwrap();
+        world.cut_power(leader);
+        assert!(world.commit_among(&Vec::from_iter(all.into_iter().filter(|&it| it != leader)), 130).is_some());
+    });
+}
+
+/// The follower that stands second has the longer timeout and the shorter log.
+#[test]
+fn a_candidate_that_has_met_a_lease_asks_again_once_that_has_ended() {
+    tell(|world, [leader, first, second]| {
+        world.run(CALM);
+        world.network.cuts.insert((leader, second));
+        world.run(70);
+        world.network.heal();
+        world.run(40);
+        world.network.cuts.insert((leader, second));
+        world.commit_among(&[leader], 10).unwrap();
+        world.cut_power(leader);
+        assert!(world.commit_among(&[first, second], 270).is_some());
+    });
+}
+
 #[test]
 fn a_leader_whose_connections_close_is_replaced_without_a_timeout() {
     let kill = |world: &mut World, leader: usize| {
