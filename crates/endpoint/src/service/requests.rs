@@ -105,11 +105,12 @@ impl Requests {
         if !self.await_unread().await? {
             return Ok(None);
         }
-        // Nearly all have come whole, and need neither a copy nor further room.
+        // Nearly all have come whole and need no copy, and the short ones no further room.
         let stated_bytes = self.unread.get(1..PREFIX_BYTES).map(|mut length| length.get_u32() as usize);
-        if let Some(bytes) = stated_bytes.filter(|&bytes| bytes <= SHORT_REQUEST_BYTES_MAX.min(self.limit.bytes_max))
+        if let Some(bytes) = stated_bytes.filter(|&bytes| bytes <= self.limit.bytes_max)
             && PREFIX_BYTES + bytes <= self.unread.len()
         {
+            self.make_room(bytes, room_bytes).await?;
             return Ok(Some(self.take_unread(PREFIX_BYTES + bytes)));
         }
         let mut request = Vec::with_capacity(PREFIX_BYTES);
@@ -118,9 +119,7 @@ impl Requests {
         if bytes > *bytes_max {
             return Err(refusal(format!("a request has {bytes} bytes, and this client's limit here is {bytes_max}")));
         }
-        if bytes > SHORT_REQUEST_BYTES_MAX && self.room.is_none() {
-            self.room = Some(self.await_room(room_bytes(bytes, *bytes_max)).await?);
-        }
+        self.make_room(bytes, room_bytes).await?;
         let mut rent = self.allowance.rent();
         if self.room.is_none() && bytes > self.unread.len() {
             rent.raise_to(bytes)?;
@@ -128,6 +127,13 @@ impl Requests {
         request.reserve_exact(bytes);
         self.fill(&mut request, PREFIX_BYTES + bytes).await?;
         Ok(Some(request.into()))
+    }
+
+    async fn make_room(&mut self, bytes: usize, room_bytes: fn(usize, usize) -> usize) -> Result<(), Status> {
+        if bytes > SHORT_REQUEST_BYTES_MAX && self.room.is_none() {
+            self.room = Some(self.await_room(room_bytes(bytes, self.limit.bytes_max)).await?);
+        }
+        Ok(())
     }
 
     async fn await_room(&mut self, bytes: usize) -> Result<Lease, Status> {

@@ -6,17 +6,17 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use scree_log::{Appender, BadFile, Cut, Log, Record, Span, Spans};
+use scree_log::{Appender, BadFile, Cut, Log, Span, Spans};
 
 use super::anchor::{Anchor, of_anchor};
 use super::extents::VerifiedExtents;
 use super::kept::Kept;
+use super::lock;
 use super::milestone::{Milestone, Milestones};
 use super::mirror::Mirror;
 use super::pruned::{EpochWatermarks, Pruned};
 use super::reach::Reach;
 use super::unconfirmed_tail::UnconfirmedTail;
-use super::{invalid, lock};
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::job::{Commit, Term};
@@ -63,7 +63,7 @@ impl Lone {
             Commit::Readers(records) => lock(&self.readers).set(records.clone()).map_err(of_anchor),
             Commit::Deposit(value) => lock(&self.deposit).set(value.clone()).map_err(of_anchor),
             Commit::ConfirmTail => self.log.confirm_tail().and_then(|()| lock(&self.unconfirmed_tail).end()),
-            Commit::Append(batches, saved) => self.append(&Vec::from_iter(batches.iter().map(Batch::record)), *saved),
+            Commit::Append(batches, saved) => self.append(batches, *saved),
             Commit::Handoff(_) => unreachable!("a lone end has no successor"),
             Commit::Restore(saved, batches, given_up) => self.restore(*saved, batches, given_up),
             Commit::Saved { saved, has_credit } => {
@@ -204,19 +204,22 @@ impl Lone {
     /// The first batch of a start follows on from a mark that both ends have agreed on, which settles what earlier starts
     /// have left. Verified extents beyond the checkpoint count for nothing at a start, so that mark need not be saved
     /// yet.
-    fn append(&self, records: &[Record], saved: Option<Saved>) -> io::Result<()> {
-        if let Some(first) = records.first().filter(|_| !self.has_appended.load(Ordering::Relaxed)) {
-            lock(&self.extents).keep_saved(Batch::parse(first.body.clone()).map_err(invalid)?.before)?;
+    fn append(&self, batches: &[Batch], saved: Option<Saved>) -> io::Result<()> {
+        let (Some(first), Some(&Batch { end, .. })) = (batches.first(), batches.last()) else { return Ok(()) };
+        let records = &Vec::from_iter(batches.iter().map(Batch::record));
+        if !self.has_appended.load(Ordering::Relaxed) {
+            lock(&self.extents).keep_saved(first.before)?;
             self.has_appended.store(true, Ordering::Relaxed);
         }
         let (head, reach) = (&mut *lock(&self.head), &self.reach);
-        let position = records.last().map_or(0, |last| last.span.last);
         match &self.mirror {
-            Some(mirror) => lock(mirror).commit((head, reach), records, saved)?,
+            Some(mirror) => lock(mirror).commit((head, reach), (records, end), saved)?,
             None => {
                 // The log may now drop what a failed commit has synced, so no note of that may be left.
                 reach.sync()?;
-                head.append_with(records, |sync_commit_marker| reach.note_output(position, saved, sync_commit_marker))?;
+                head.append_with(records, |sync_commit_marker| {
+                    reach.note_output(end.position, saved, sync_commit_marker)
+                })?;
             }
         }
         Ok(())

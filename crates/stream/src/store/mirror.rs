@@ -14,7 +14,7 @@ use crate::batch::{Batch, chain, commit_group};
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_MIN, RING_SCRUB_REST, SCRUB_BYTES};
 use crate::recovery::lineage::Lineage;
 use crate::recovery::writer_epochs::Saved;
-use crate::{Digest, Mark, Settings};
+use crate::{Mark, Settings};
 
 pub struct Mirror {
     ring: Ring,
@@ -154,11 +154,9 @@ impl Mirror {
     pub fn commit(
         &mut self,
         (head, reach): (&mut Appender, &Reach),
-        records: &[Record],
+        (records, end): (&[Record], Mark),
         saved: Option<Saved>,
     ) -> io::Result<()> {
-        let Some(last) = records.last() else { return Ok(()) };
-        let end = Mark { position: last.span.last, digest: Digest::of(&last.body) };
         self.ring.write(records).map_err(of_anchor)?;
         head.append_with(records, |sync_log| {
             reach.note_beside((self.ring.salt(), end), saved, || {
