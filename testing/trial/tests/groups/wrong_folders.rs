@@ -297,7 +297,8 @@ fn an_excused_member_names_what_it_has_set_aside_before_it_calls_its_copy_whole(
         let first = leader::<Sender>(world);
         world.senders.isolate(&[first]);
         machine::<Sender>(world).handle_submit(GUEST, 1, &[b"open breaker 7"]);
-        world.run_for(MOMENT).unwrap();
+        // Too short for an election, which would prove that the message was never committed.
+        world.run_for(MOMENT / 4).unwrap();
         restart::<Sender>(world);
         for seat in [1, 2].map(|place| (first + place) % 3) {
             world.senders.with_member(world.now, seat, |member| member.excuse(first).unwrap());
