@@ -47,6 +47,8 @@ pub const BATCH_BYTES_TARGET: usize = 128 << 10;
 pub const PIECE_BYTES: usize = 256 << 10;
 /// Keeps one commit to a few milliseconds when there is a backlog. The rest waits for the next.
 pub const COMMIT_BYTES_MAX: usize = 4 << 20;
+/// A commit of this much is written to the ring and the log by two threads. Below it, starting one takes longer.
+pub const LONG_COMMIT_BYTES_MIN: usize = 512 << 10;
 /// The longest that a request waits for others to share its commit.
 pub const LINGER_MAX: Duration = Duration::from_millis(5);
 /// While receipts take no longer, a lone sender says *saved* on credit. A restart may then wait twice this for its counts.

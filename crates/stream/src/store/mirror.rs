@@ -1,8 +1,8 @@
 //! The second copy of the sender's unsaved batches, in its anchor. It outlasts the data folder (`journal/ring.md`).
 
 use std::collections::BTreeSet;
-use std::io;
 use std::sync::Arc;
+use std::{io, thread};
 
 use scree_log::{Appender, Cut, Disk, Log, Offcut, Record, Ring, Span, Spans, is_full};
 
@@ -11,7 +11,7 @@ use super::reach::{Reach, RingMarks, Standing};
 use super::unsaved::{Noted, Unsaved};
 use super::{OpenError, invalid};
 use crate::batch::{Batch, chain, commit_group};
-use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_MIN, RING_SCRUB_REST, SCRUB_BYTES};
+use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_MIN, LONG_COMMIT_BYTES_MIN, RING_SCRUB_REST, SCRUB_BYTES};
 use crate::recovery::lineage::Lineage;
 use crate::recovery::writer_epochs::Saved;
 use crate::{Mark, Settings};
@@ -157,14 +157,19 @@ impl Mirror {
         (records, end): (&[Record], Mark),
         saved: Option<Saved>,
     ) -> io::Result<()> {
-        self.ring.write(records).map_err(of_anchor)?;
-        head.append_with(records, |sync_log| {
-            reach.note_beside((self.ring.salt(), end), saved, || {
-                let syncing = self.ring.begin_sync().map_err(of_anchor)?;
+        let sync = |ring: &Ring, sync_log: &mut dyn FnMut() -> io::Result<()>| {
+            reach.note_beside((ring.salt(), end), saved, || {
+                let syncing = ring.begin_sync().map_err(of_anchor)?;
                 sync_log()?;
                 syncing.wait().map_err(of_anchor)
             })
-        })?;
+        };
+        if records.iter().map(|record| record.body.len()).sum::<usize>() < LONG_COMMIT_BYTES_MIN {
+            self.ring.write(records).map_err(of_anchor)?;
+            head.append_with(records, |sync_log| sync(&self.ring, sync_log))?;
+        } else {
+            write_side_by_side((&mut self.ring, head), records, sync)?;
+        }
         self.ring.note_synced();
         saved.into_iter().for_each(|saved| self.release(saved));
         Ok(())
@@ -216,6 +221,25 @@ impl Mirror {
         let standing = standing(reach).max(Standing::Agreed);
         Ok((RingMarks { salt: self.ring.salt(), base, synced: head, head, standing }, is_whole))
     }
+}
+
+/// Calls `sync` once both have the records. If the ring refuses them, the log gives them back.
+fn write_side_by_side(
+    (ring, head): (&mut Ring, &mut Appender),
+    records: &[Record],
+    sync: impl FnOnce(&Ring, &mut dyn FnMut() -> io::Result<()>) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut has_ring_refused = false;
+    let outcome = thread::scope(|scope| {
+        let write = move || ring.write(records).map(|()| ring);
+        let writing = thread::Builder::new().name("ring".into()).spawn_scoped(scope, write)?;
+        head.append_with(records, |sync_log| {
+            let written = writing.join().expect("a panic in the store is not survived");
+            has_ring_refused = written.is_err();
+            sync(written.map_err(of_anchor)?, sync_log)
+        })
+    });
+    if has_ring_refused { outcome.and(head.take_back()) } else { outcome }
 }
 
 fn standing(reach: &Reach) -> Standing {

@@ -310,7 +310,7 @@ fn a_deposit_that_a_full_anchor_cannot_take_holds_up_no_message() -> Outcome {
 
 #[test]
 fn nothing_is_accepted_or_sent_while_the_anchors_disk_is_full_or_fails() -> Outcome {
-    for is_full in [true, false] {
+    for (is_full, count) in [(true, 4), (false, 4), (true, 12), (false, 12)] {
         let world = &mut world_with_last_words()?;
         let (anchor, head) = (world.sites[0].host.anchor.clone(), sender_report(world).synced_through);
         if is_full {
@@ -318,7 +318,7 @@ fn nothing_is_accepted_or_sent_while_the_anchors_disk_is_full_or_fails() -> Outc
         } else {
             anchor.fail_syncs(u32::MAX)
         }
-        assert_eq!(sender(world).handle_submit("last", 2, &vec![[7; PAYLOAD_BYTES_MAX]; 4]), None);
+        assert_eq!(sender(world).handle_submit("last", 2, &vec![[7; PAYLOAD_BYTES_MAX]; count]), None);
         world.run_for(A_WHILE)?;
         assert_eq!(sender(world).handle_submit("last", 1, &[[]; 0]).unwrap().accepted_through, 1);
         let Report { state, detail, .. } = sender_report(world);
@@ -326,7 +326,26 @@ fn nothing_is_accepted_or_sent_while_the_anchors_disk_is_full_or_fails() -> Outc
         assert!(detail.unwrap().contains("the anchor"));
         anchor.set_capacity(None);
         anchor.fail_syncs(0);
-        world.run_until("the save", |world| sender_report(world).saved_through == head + 4)?;
+        world.run_until("the save", |world| sender_report(world).saved_through == head + count as u64)?;
+    }
+    Ok(())
+}
+
+/// The log takes a long commit while the ring does, and a short one only afterwards.
+#[test]
+fn a_commit_that_the_anchor_has_no_room_for_is_not_found_at_the_next_start() -> Outcome {
+    for count in [4, 12] {
+        let world = &mut world_with_last_words()?;
+        let (anchor, head) = (world.sites[0].host.anchor.clone(), sender_report(world).synced_through);
+        anchor.set_capacity(Some(anchor.used_bytes()));
+        assert_eq!(sender(world).handle_submit("last", 2, &vec![[7; PAYLOAD_BYTES_MAX]; count]), None);
+        world.run_until("the failure", |world| sender_report(world).state == State::StorageFailed)?;
+        let disk = world.sites[0].host.disk.clone();
+        world.sites[0].host.kill();
+        anchor.set_capacity(None);
+        restart_sender_on(world, disk);
+        drain(world)?;
+        assert_eq!(sender_report(world).synced_through, head, "{count} messages");
     }
     Ok(())
 }
