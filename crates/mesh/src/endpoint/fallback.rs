@@ -12,7 +12,7 @@ use super::presence::Stamp;
 use super::seal::{Readers, Status, Ticket};
 use super::{MeshEndpoint, TICK};
 use crate::Connection;
-use crate::mode::{Absence, Arbiter, Layer, Need, Progress, Rivalry, RoundTrip};
+use crate::mode::{Absence, Arbiter, Confines, Layer, Need, Progress, Rivalry, RoundTrip};
 use crate::outbox::Outbox;
 use crate::scheduled::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
 use crate::scheduled::{Backlog, Beacons, ClockName, Plan, RateClasses};
@@ -28,6 +28,8 @@ pub struct Fallback {
     bid_version: u64,
     /// Only from a first turn until the stream has recovered.
     pub rate_classes: Option<RateClasses>,
+    /// For as long. `None` while the modes have the whole mesh.
+    pub confines: Option<Confines>,
     /// The one that sends.
     layer: Layer,
     /// Since when the stream has needed rate classes, and when the present set was built.
@@ -131,15 +133,18 @@ impl MeshEndpoint {
             },
         };
         arbiter.observe(now, progress);
-        if rate_classes.as_mut().is_some_and(RateClasses::poll_cut_off) || self.is_turn_vain(now) {
+        let is_cut_off = rate_classes.as_mut().is_some_and(RateClasses::poll_cut_off);
+        self.confine(now, self.due_layer());
+        if is_cut_off || self.is_turn_vain(now) {
             self.fallback.arbiter.handle_cut_off();
             self.router.handle_stranded();
         }
         self.router.limit_window(self.fallback.arbiter.window_bytes());
-        let layer = if is_active { self.permitted(self.fallback.arbiter.layer()) } else { Layer::Fast };
+        let layer = self.due_layer();
+        self.confine(now, layer);
         let has_recovered = |since| self.fallback.arbiter.has_recovered(now, since);
         if layer == Layer::Fast && self.fallback.needed_since.is_some_and(has_recovered) {
-            (self.fallback.rate_classes, self.fallback.needed_since) = (None, None);
+            (self.fallback.rate_classes, self.fallback.confines, self.fallback.needed_since) = (None, None, None);
             self.flooding.source.forget();
         }
         let is_pruned_anew = self.fallback.arbiter.is_pruning() != self.flooding.source.is_pruned();
@@ -177,7 +182,9 @@ impl MeshEndpoint {
         let mode = self.sending_layer().mode(self);
         let is_notice = mode == Mode::Open && self.fallback.absence.poll_notice(now, self.far_end, is_claimed);
         let order = (self.layer() != Layer::Fast, if is_notice { Mode::Returned } else { mode });
-        if let Some(beacon) = self.fallback.beacons.poll(now, (origin, incarnation), known.as_ref(), order) {
+        let is_confined = self.is_confined();
+        if let Some(beacon) = self.fallback.beacons.poll(now, (origin, incarnation), known.as_ref(), order, is_confined)
+        {
             let beacon = self.slide.key.sign(beacon);
             self.slide.handle_beacon(now, None, beacon).expect("the charter accepts the node's own key");
         }
@@ -273,8 +280,11 @@ impl MeshEndpoint {
         }
     }
 
-    pub(super) fn redraw_rate_classes(&mut self, topology: &scree_base::Topology) {
-        self.with_rate_classes(|rate_classes, backlog| rate_classes.redraw(topology, backlog));
+    pub(super) fn redraw_rate_classes(&mut self) {
+        if self.fallback.rate_classes.is_some() {
+            let topology = self.confined_topology().into_owned();
+            self.with_rate_classes(|rate_classes, backlog| rate_classes.redraw(&topology, backlog));
+        }
     }
 
     pub(super) fn abandon_scheduled_flights(&mut self) {
@@ -295,8 +305,11 @@ impl MeshEndpoint {
 
     /// A mesh without a loop has one path, from which nobody can lead the scheduled mode away.
     fn has_choice_of_paths(&self) -> bool {
-        let topology = self.slide.charter.topology.as_ref().expect("an endpoint's charter has the topology");
-        topology.links.len() >= topology.node_count()
+        self.topology().links.len() >= self.topology().node_count()
+    }
+
+    fn due_layer(&self) -> Layer {
+        if self.is_active() { self.permitted(self.fallback.arbiter.layer()) } else { Layer::Fast }
     }
 
     /// The layer that stands in for one that is turned off.
@@ -327,11 +340,10 @@ impl MeshEndpoint {
         self.sending_layer().begin(self, now, earlier);
     }
 
-    fn build_rate_classes(&mut self, now: Instant) {
+    pub(super) fn build_rate_classes(&mut self, now: Instant) {
         self.abandon_scheduled_flights();
-        let topology = self.slide.charter.topology.as_ref().expect("an endpoint's charter has the topology");
         let line_rate = self.settings.line_kbit_s.map_or(LINE_RATE, |kbit_s| f64::from(kbit_s.get()) / 1e3 * MBIT_S);
-        let mut rate_classes = RateClasses::new(now, topology, self.ends(), line_rate.min(LINE_RATE));
+        let mut rate_classes = RateClasses::new(now, &self.confined_topology(), self.ends(), line_rate.min(LINE_RATE));
         if let Some(relays) = self.fallback.rate_classes.as_ref().and_then(|earlier| earlier.hints().last()) {
             rate_classes.hint(&relays);
         }

@@ -10,7 +10,7 @@ use super::seal::Readers;
 use crate::flood::tuning::{CHUNK_DATA_BYTES_MAX, CUMULATIVE_ACK_INTERVAL, PRUNED_ACK_INTERVAL};
 use crate::flood::{News, Source};
 use crate::mode::Layer;
-use crate::wire::{Chunk, ChunkHeader, CumulativeAck, RoundId, Share};
+use crate::wire::{Chunk, ChunkHeader, CumulativeAck, Part, RoundId, Share};
 
 #[derive(Debug, Default)]
 pub struct Flooding {
@@ -31,6 +31,13 @@ impl MeshEndpoint {
     /// The beacon that names the round must have gone first.
     pub(super) fn send_chunks(&mut self, now: Instant) {
         let round = self.own_round();
+        if let Some(confines) = self.fallback.confines.as_ref().filter(|_| self.slide.flooder.lacks_part(round)) {
+            let part = self.slide.key.sign(Part { round, relays: confines.relays() });
+            self.slide
+                .flooder
+                .handle_part(now, &self.slide.charter, part)
+                .expect("the charter accepts the node's own key");
+        }
         while let unsent_bytes = self.ticket.map_or(0, |_| self.outbox.unsent_bytes(CHUNK_DATA_BYTES_MAX))
             && let Some(bytes_max) = self.flooding.source.poll_cut(now, unsent_bytes)
         {

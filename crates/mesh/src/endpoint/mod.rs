@@ -3,6 +3,7 @@
 mod acks;
 mod arrivals;
 mod auditor;
+mod confinement;
 mod fallback;
 mod flooding;
 mod flow_statuses;

@@ -21,7 +21,7 @@ impl MeshEndpoint {
         }
         if !earlier.has_same_topology(&self.slide.charter) {
             let topology = self.slide.charter.topology.clone().expect("an endpoint's charter has the topology");
-            self.redraw_rate_classes(&topology);
+            self.redraw_confines();
             self.abandon_flights();
             self.router.reload(&topology);
             self.auditor = self.auditor.take().map(|_| Auditor::new(*self.slide.charter.signer()));

@@ -78,6 +78,11 @@ impl Feed {
         self.window.is_stuck(now) && age > self.patience.max(reopening) || is_clogged
     }
 
+    /// Whether nothing has been sent in this round, on this connection.
+    pub fn is_new(&self) -> bool {
+        self.sent_at.is_none()
+    }
+
     /// Whether the neighbour is due to be asked again, and may lack the beacon that names the round.
     pub fn needs_beacon(&self, now: Instant) -> bool {
         self.told.is_none() && self.sent_at.is_some_and(|at| now - at >= IDLE_ASK_INTERVAL)

@@ -13,13 +13,15 @@ use super::tuning::{REDIAL_INTERVAL, ROUND_LEASE, TICK};
 use crate::limits::{DELIVERY_BYTES_MAX, KEEP_TIME};
 use crate::scheduled::ClockName;
 use crate::wire::label::sealer;
-use crate::wire::{Beacon, Chunk, CumulativeAck, Extent, Frame, Misbehavior, RoundId, Share, verify_endpoint};
+use crate::wire::{Beacon, Chunk, CumulativeAck, Extent, Frame, Misbehavior, Part, RoundId, Share, verify_endpoint};
 use crate::{Connection, Output, Side};
 
 #[derive(Debug, Default)]
 pub struct Flooder {
     /// One for each [`ClockName`] that has had a round.
     lanes: Vec<Lane>,
+    /// The neighbours that any of their rounds is for.
+    reached: Vec<NodeId>,
     dialled: BTreeSet<NodeId>,
     rota: Rota,
     /// `None` outside a round.
@@ -44,6 +46,8 @@ pub enum News {
 struct Lane {
     beacon: Verified<Beacon>,
     heard_at: Instant,
+    /// The latest, which may be of an earlier round.
+    part: Option<Signed<Part>>,
     store: Option<Store>,
     feeds: BTreeMap<NodeId, Feed>,
     successor: Successor,
@@ -58,11 +62,28 @@ impl Flooder {
             Some(lane) => (lane.beacon, lane.heard_at) = (beacon.clone(), now),
             None if beacon.round().is_none() => return,
             None => {
-                let (store, feeds, successor) = Default::default();
-                self.lanes.push(Lane { beacon: beacon.clone(), heard_at: now, store, feeds, successor })
+                let (part, store, feeds, successor) = Default::default();
+                self.lanes.push(Lane { beacon: beacon.clone(), heard_at: now, part, store, feeds, successor })
             }
         }
-        self.follow_beacons(now);
+        self.follow_beacons(now, charter);
+    }
+
+    /// Only the first of a round costs a signature check.
+    pub fn handle_part(&mut self, now: Instant, charter: &Charter, part: Signed<Part>) -> Result<(), Misbehavior> {
+        let Some(lane) = self.lanes.iter_mut().find(|lane| lane.lacks_part(part.unverified().round)) else {
+            return Ok(());
+        };
+        verify_endpoint(charter, lane.beacon.origin, part.clone()).ok_or(Misbehavior::ForgedBeacon)?;
+        lane.part = Some(part);
+        (self.tick_at, self.dial_at, self.keep_at) = (None, now, now);
+        self.follow_beacons(now, charter);
+        Ok(())
+    }
+
+    /// Whether this node is in the round, and does not know the part that it keeps to.
+    pub fn lacks_part(&self, round: RoundId) -> bool {
+        self.lanes.iter().any(|lane| lane.lacks_part(round))
     }
 
     /// What is held may be under a retired key, and neighbours would take it for a forgery. They bring the rest again,
@@ -72,9 +93,10 @@ impl Flooder {
         self.lanes = self.lanes.drain(..).unique_by(|lane| ClockName::of(charter, &lane.beacon)).collect();
         for lane in &mut self.lanes {
             lane.feeds.retain(|&peer, _| charter.is_neighbour(peer));
+            lane.part.take_if(|part| verify_endpoint(charter, lane.beacon.origin, part.clone()).is_none());
             lane.hold(now, None);
         }
-        self.follow_beacons(now);
+        self.follow_beacons(now, charter);
     }
 
     pub fn handle_connection(&mut self, now: Instant, connection: Connection, is_open: bool) {
@@ -150,7 +172,7 @@ impl Flooder {
             }
             _ => return Ok(None),
         };
-        for &peer in self.dialled.iter().filter(|&&peer| self.rota.serves(hub(charter), peer)) {
+        for &peer in self.dialled.iter().filter(|&&peer| self.rota.serves(hub(charter, &self.reached), peer)) {
             lane.write(now, [charter.node.end(), peer], &mut self.outputs);
         }
         Ok(news)
@@ -178,7 +200,7 @@ impl Flooder {
         if self.tick_at.take_if(|at| *at <= now).is_none() {
             return;
         }
-        self.follow_beacons(now);
+        self.follow_beacons(now, charter);
         self.tick_at = self.tick_at.map(|_| now + TICK);
         let (dials, keeps) = (now >= self.dial_at, now >= self.keep_at);
         self.dial_at = if dials { now + REDIAL_INTERVAL } else { self.dial_at };
@@ -186,8 +208,9 @@ impl Flooder {
         if self.tick_at.is_none() {
             return;
         }
-        self.outputs.extend(self.rota.turn(now, hub(charter), &self.dialled).into_iter().map(Output::Dial));
-        for &peer in charter.links().iter().filter(|&&peer| self.rota.serves(hub(charter), peer)) {
+        self.outputs
+            .extend(self.rota.turn(now, hub(charter, &self.reached), &self.dialled).into_iter().map(Output::Dial));
+        for &peer in self.reached.iter().filter(|&&peer| self.rota.serves(hub(charter, &self.reached), peer)) {
             let connection = Connection::dialled(peer);
             let is_stuck = |lane: &Lane| lane.feeds.get(&peer).is_some_and(|feed| feed.is_stuck(now));
             self.outputs.extend(keeps.then_some(Output::Keep(connection)));
@@ -213,7 +236,7 @@ impl Flooder {
         self.lanes.iter().filter_map(|lane| lane.store.as_ref()).find(|store| store.round == round)
     }
 
-    fn follow_beacons(&mut self, now: Instant) {
+    fn follow_beacons(&mut self, now: Instant, charter: &Charter) {
         for lane in &mut self.lanes {
             let round = lane.beacon.round().filter(|_| now < lane.heard_at + ROUND_LEASE);
             if round != lane.round() {
@@ -221,6 +244,8 @@ impl Flooder {
                 self.tick_at = None;
             }
         }
+        self.reached.clear();
+        self.reached.extend(charter.links().iter().filter(|&&peer| self.lanes.iter().any(|lane| lane.reaches(peer))));
         let is_in_round = self.lanes.iter().any(|lane| lane.store.is_some());
         self.tick_at = is_in_round.then(|| self.tick_at.unwrap_or(now));
     }
@@ -231,16 +256,34 @@ impl Lane {
         self.store.as_ref().map(|store| store.round)
     }
 
+    fn part(&self) -> Option<&Signed<Part>> {
+        self.part.as_ref().filter(|part| Some(part.unverified().round) == self.round())
+    }
+
+    fn lacks_part(&self, round: RoundId) -> bool {
+        self.round() == Some(round) && self.beacon.is_confined() && self.part().is_none()
+    }
+
+    /// To withhold the part widens nothing. An end is fed without it, since a relay of an earlier version passes none on.
+    fn reaches(&self, peer: NodeId) -> bool {
+        let is_named = |part: &Signed<Part>| part.unverified().relays.binary_search(&peer).is_ok();
+        self.store.is_some() && (!self.beacon.is_confined() || !peer.is_relay() || self.part().is_some_and(is_named))
+    }
+
     fn hold(&mut self, now: Instant, round: Option<RoundId>) {
         (self.store, self.successor) = (round.map(Store::new), Successor::default());
         self.feeds.values_mut().for_each(|feed| feed.restart(now));
     }
 
     fn write(&mut self, now: Instant, [node, peer]: [NodeId; 2], outputs: &mut VecDeque<Output>) {
-        let Some(store) = &self.store else { return };
+        let Some(store) = self.store.as_ref().filter(|_| self.reaches(peer)) else { return };
+        let part = self.part.as_ref().filter(|part| part.unverified().round == store.round);
         let (feed, to) = (self.feeds.entry(peer).or_default(), Connection::dialled(peer));
         if feed.needs_beacon(now) {
             outputs.push_back(Output::Send(to, Frame::Beacon(self.beacon.signed().clone()).encode()));
+        }
+        if let Some(part) = part.filter(|_| feed.is_new() || feed.needs_beacon(now)) {
+            outputs.push_back(Output::Send(to, Frame::Part(part.clone()).encode()));
         }
         let is_onward = peer != store.round.origin && Some(node) != store.round.origin.far_end();
         let is_pruned = store.round.is_pruned() && peer.is_relay();

@@ -77,8 +77,8 @@ impl Rota {
     }
 }
 
-pub fn hub(charter: &Charter) -> Hub<'_> {
-    (charter.node.is_relay() && charter.links().len() > BEACON_DIALS_MAX).then_some(charter.links())
+pub fn hub<'a>(charter: &Charter, neighbours: &'a [NodeId]) -> Hub<'a> {
+    (charter.node.is_relay() && neighbours.len() > BEACON_DIALS_MAX).then_some(neighbours)
 }
 
 #[cfg(test)]

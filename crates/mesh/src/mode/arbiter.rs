@@ -61,6 +61,11 @@ impl Arbiter {
         self.monitor.is_overdue
     }
 
+    /// In the present trouble.
+    pub fn time_behind(&self) -> Duration {
+        self.history.lessons.time_behind
+    }
+
     /// The rate and the length that a turn of flooding is expected to have.
     pub fn flooding_outlook(&self) -> (f64, Duration) {
         (self.history.lessons.flooding_rate.unwrap_or(0.0), self.policies.flooding.expected_length())

@@ -26,6 +26,8 @@ pub struct History {
 #[derive(Debug, Default)]
 pub struct Lessons {
     troubled_since: Option<Instant>,
+    /// Since then, under any layer.
+    pub time_behind: Duration,
     /// Each in its last turn.
     pub scheduled_rate: f64,
     pub flooding_rate: Option<f64>,
@@ -103,6 +105,9 @@ impl Lessons {
 
     fn count(&mut self, step: Step, turn: &Turn) {
         self.has_delivered |= step.delivered_bytes > 0;
+        if step.is_behind && self.troubled_since.is_some() {
+            self.time_behind += step.length;
+        }
         if turn.time_caught_up > BEHIND {
             self.unspread = Duration::ZERO;
         } else if step.is_behind {

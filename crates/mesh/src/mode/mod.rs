@@ -2,21 +2,26 @@
 //!
 //! `progress` watches the stream, and `turn` keeps the account of the layer that sends. Each layer has a `policy`, which says
 //! when its turn ends and who is next, from that account and from the `history`. The `arbiter` carries that out.
+//! In a vast mesh, `widening` and `confines` say where the last two may send.
 
 mod absence;
 mod arbiter;
+mod confines;
 mod history;
 mod policy;
 mod progress;
 mod rivalry;
 mod round_trip;
 mod turn;
+mod widening;
 
 pub use absence::Absence;
 pub use arbiter::Arbiter;
+pub use confines::Confines;
 pub use progress::Progress;
 pub use rivalry::{Need, Rivalry};
 pub use round_trip::RoundTrip;
+pub use widening::Width;
 
 /// In the order of their turns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]

@@ -94,16 +94,19 @@ impl Beacons {
         (origin, incarnation): (NodeId, Incarnation),
         known: Option<&Beacon>,
         (is_working, mode): (bool, Mode),
+        is_confined: bool,
     ) -> Option<Beacon> {
         let is_outbid = known.is_some_and(|known| known.incarnation != incarnation);
         let has_changed = is_working != std::mem::replace(&mut self.was_working, is_working)
             || mode == Mode::Returned
+            || is_working && self.latest.is_some_and(|(it, _)| it.is_confined() != is_confined)
             || self.latest.is_some_and(|(it, _)| it.mode != mode && (it.mode, mode) != (Mode::Returned, Mode::Open));
         if !is_outbid && !has_changed && self.poll_timeout().is_none_or(|due| now < due) {
             return None;
         }
         let epoch = known.map_or(0, |known| known.epoch.saturating_add(is_outbid.into())).max(self.epoch_min);
-        let time_us = micros(now).max(self.latest.map_or(0, |(latest, _)| latest.time_us + 1));
+        let time_us =
+            Beacon::time_us(self.latest.map_or(0, |(latest, _)| latest.time_us + 1), micros(now), is_confined);
         let beacon = Beacon { origin, epoch, incarnation, time_us, mode };
         self.latest = Some((beacon, now));
         Some(beacon)

@@ -179,11 +179,14 @@ impl Forwarder {
             Some(clock) => clock.advance(now, checked()?),
             None => self.clocks.push(Clock::new(now, checked()?)),
         }
-        let frame = Frame::Beacon(beacon).encode();
+        let (is_confined, frame) = (beacon.unverified().is_confined(), Frame::Beacon(beacon).encode());
         // An endpoint passes on the far end's too, so that it is told if that one is a replay.
         for &peer in charter.links().iter().filter(|_| charter.node.end() != origin.end() || from.is_none()) {
             if self.next_hops.is_open(Connection::dialled(peer)) {
                 self.next_hops.send_now(Connection::dialled(peer), frame.clone());
+            } else if is_confined {
+                let call = self.next_hops.newest_call(peer).filter(|&call| Some(call) != from);
+                call.into_iter().for_each(|call| self.next_hops.send_now(call, frame.clone()));
             } else if charter.links().len() <= BEACON_DIALS_MAX {
                 self.next_hops.dial_if_closed(now, Way::On(peer));
             }

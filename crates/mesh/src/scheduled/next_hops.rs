@@ -78,6 +78,10 @@ impl NextHops {
         self.open.contains(&connection)
     }
 
+    pub fn newest_call(&self, peer: NodeId) -> Option<Connection> {
+        self.open.range(Connection::calls(peer)).next_back().copied()
+    }
+
     pub fn confirmed_at(&self, peer: NodeId) -> Option<Instant> {
         self.next_hops.get(&Way::On(peer))?.window.confirmed_at()
     }

@@ -338,6 +338,7 @@ impl Slide {
             Frame::Answer { packet, answer } => self.handle_timed_answer(now, from, packet, answer)?,
             Frame::Received { packet } if self.forwarder.handle_confirmed(now, from, packet) => {}
             Frame::Beacon(beacon) => self.handle_beacon(now, Some(from), beacon)?,
+            Frame::Part(part) => self.flooder.handle_part(now, &self.charter, part)?,
             Frame::Share { round, serial, share } => return self.handle_share(now, from, (round, serial), share),
             Frame::Has { round, serial, has } => {
                 self.flooder.handle_answer(now, [self.node(), peer], (round, serial), has);

@@ -23,6 +23,18 @@ impl RoundId {
     }
 }
 
+/// The relays that a round keeps to, if its beacon [is confined](super::Beacon::is_confined).
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Part {
+    pub round: RoundId,
+    /// In order.
+    pub relays: Vec<NodeId>,
+}
+
+impl Signable for Part {
+    const TAG: &'static str = "scree 1 part";
+}
+
 /// Each is answered with the neighbour's [`Extent`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Share {

@@ -4,13 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Incarnation, Signed};
 
-use super::{Answer, Beacon, Extent, Micros, Misbehavior, Packet, PacketId, Report, RoundId, Share};
+use super::{Answer, Beacon, Extent, Micros, Misbehavior, Packet, PacketId, Part, Report, RoundId, Share};
 use crate::Transmit;
 use crate::limits::FRAMES_PER_PACKET;
 use crate::statement::Custody;
 
 /// How many variants [`Frame`] has.
-const KINDS: u8 = 14;
+const KINDS: u8 = 15;
 
 /// A released kind keeps its number and layout. New ones go at the end, and nodes that do not know them skip them.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -68,6 +68,8 @@ pub enum Frame {
     },
     /// For the packet of the latest `Taken`, and all before it.
     Custody(Signed<Custody>),
+    /// Leads a feed.
+    Part(Signed<Part>),
 }
 
 impl Frame {
@@ -75,7 +77,12 @@ impl Frame {
     pub fn is_outward(&self) -> Option<bool> {
         let is_outward = matches!(
             self,
-            Frame::Offer { .. } | Frame::Flood(_) | Frame::Ping(_) | Frame::Share { .. } | Frame::Heartbeat
+            Frame::Offer { .. }
+                | Frame::Flood(_)
+                | Frame::Ping(_)
+                | Frame::Share { .. }
+                | Frame::Heartbeat
+                | Frame::Part(_)
         );
         (!matches!(self, Frame::Received { .. } | Frame::Beacon(_))).then_some(is_outward)
     }

@@ -16,7 +16,7 @@ pub(crate) use crate::ids::first_half;
 pub use crate::ids::{PacketId, Proof};
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use course::{Course, Flood, ForwardingGraph, NextHop};
-pub use flooding::{Chunk, ChunkHeader, CumulativeAck, Extent, RoundId, Share};
+pub use flooding::{Chunk, ChunkHeader, CumulativeAck, Extent, Part, RoundId, Share};
 pub use frame::Frame;
 pub use header::Header;
 pub use packet::{Packet, VerifiedPacket};
@@ -39,7 +39,7 @@ pub enum Misbehavior {
     AlteredBody,
     #[error("a packet came over a link that its course does not have")]
     OffCourse,
-    #[error("a beacon is not signed by an endpoint")]
+    #[error("a beacon, or the part that it keeps to, is not signed by an endpoint")]
     ForgedBeacon,
     #[error("a delivery does not come from the packet's far end")]
     ForgedDelivery,

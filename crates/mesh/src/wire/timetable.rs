@@ -53,7 +53,7 @@ impl Signable for Delivery {
     const TAG: &'static str = "scree 1 delivery";
 }
 
-/// An origin's clock, which every relay passes on to all its neighbours. The fields are in order of precedence.
+/// An origin's clock, which every relay passes on. The fields are in order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Beacon {
     /// The member that has signed it.
@@ -78,6 +78,23 @@ pub enum Mode {
 }
 
 impl Beacon {
+    /// A beacon is confined if its time leaves this remainder. No field could be added for that, since relays of earlier
+    /// versions have to check the signature and pass it on.
+    const CONFINED_US: u64 = 1021;
+    const PERIOD_US: u64 = 1024;
+
+    /// The latest time up to `now_us` that says so, or failing that the first from `least_us` on.
+    pub fn time_us(least_us: u64, now_us: u64, is_confined: bool) -> u64 {
+        let fits = |time_us: &u64| (time_us % Beacon::PERIOD_US == Beacon::CONFINED_US) == is_confined;
+        (least_us..=now_us).rev().chain(least_us..).find(fits).expect("each period has both kinds")
+    }
+
+    /// Nobody dials for it, and its round keeps to the origin's [`Part`](super::Part). It goes over the connections that
+    /// are open, and ahead of a packet over those that open.
+    pub fn is_confined(&self) -> bool {
+        self.time_us % Beacon::PERIOD_US == Beacon::CONFINED_US
+    }
+
     /// Of two beacons of one end the higher counts, whichever members they are from.
     pub fn rank(&self) -> Beacon {
         Beacon { origin: self.origin.end(), ..*self }

@@ -1,0 +1,87 @@
+//! The fallback modes in a vast mesh: they keep to a part of it, which widens on a fixed clock.
+
+use scree_base::{NodeId, Topology};
+use scree_faults::{Attack, Fault, Links, Load, Recipe, Shape, Spread, Workload};
+use scree_mesh::Settings;
+use scree_mesh::limits::WORKING_NODES_MAX;
+use scree_sim::{MeshEndpoints, Options, Simulation};
+
+/// Such a mesh is whole after parts of 128, 256 and 512 relays, of 20 s each. The clock starts 6 s into a stall.
+const RELAYS: u32 = WORKING_NODES_MAX as u32 + 6;
+const WHOLE_AT_S: f64 = 66.0;
+const DETOUR: u32 = 10;
+
+fn simulate(workload: Workload, options: Options) -> Simulation<MeshEndpoints> {
+    scree_sim::use_cheap_signatures();
+    Simulation::new(workload, options)
+}
+
+fn without_router() -> Options {
+    Options { settings: Settings { fast_router: false, ..Settings::default() }, ..Options::new(1) }
+}
+
+fn awake(simulation: &Simulation<MeshEndpoints>) -> usize {
+    simulation.nodes().filter(|&node| simulation.traffic(node).bytes > 0).count()
+}
+
+/// Each end has 20 neighbours, with 49 more relays behind each, and those lead on to the other end's neighbours. The last
+/// relays make a detour between the first neighbours of both ends. It is the longest path, and so in no part.
+fn mesh_with_a_detour(seconds: f64) -> (Workload, Vec<NodeId>) {
+    let mut workload = Recipe::across(1, Spread { relays: RELAYS, machines: 10 }, Load::steady(seconds, 20.0)).build();
+    let (near, far) = (|number| NodeId::relay(number % 20), |number| NodeId::relay(20 + number % 20));
+    let mut links = Vec::from_iter((0..20).flat_map(|it| [(NodeId::SENDER, near(it)), (far(it), NodeId::RECEIVER)]));
+    links.extend(
+        (40..RELAYS - DETOUR).flat_map(|it| [(near(it), NodeId::relay(it)), (NodeId::relay(it), far(it / 20))]),
+    );
+    let detour = [vec![near(0)], (RELAYS - DETOUR..RELAYS).map(NodeId::relay).collect(), vec![far(0)]].concat();
+    links.extend(detour.windows(2).map(|link| (link[0], link[1])));
+    (workload.topology, workload.faults) = (Topology { relays: RELAYS, links }, Vec::new());
+    workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
+    (workload, detour)
+}
+
+fn corrupt_all_but(workload: &mut Workload, honest: &[NodeId], attack: Attack) {
+    let relays = workload.topology.nodes().filter(|node| node.is_relay() && !honest.contains(node)).collect();
+    workload.add(0.0, Fault::Corrupt { relays, corruption: attack.into() });
+}
+
+#[test]
+fn the_scheduled_mode_keeps_up_on_machines_with_200_relays_a_core() {
+    let workload = Recipe::across(1, Spread { relays: 2000, machines: 10 }, Load::steady(6.0, 100.0)).build();
+    let machines = Some("fleet".parse().unwrap());
+    let mut simulation = simulate(workload, Options { links: scree_sim::Links::Auto, machines, ..without_router() });
+    let figures = simulation.run(1.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+    assert!(awake(&simulation) < 200, "{} relays woke", awake(&simulation));
+}
+
+#[test]
+fn a_path_outside_every_part_is_used_once_the_mesh_is_whole() {
+    let (mut workload, detour) = mesh_with_a_detour(100.0);
+    corrupt_all_but(&mut workload, &detour, Attack::Sinkhole);
+    let mut simulation = simulate(workload, without_router());
+    simulation.run_until(WHOLE_AT_S - 1.0);
+    assert_eq!(simulation.traffic(detour[5]).bytes, 0, "the detour was woken early");
+    let figures = simulation.run(5.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+    assert!(figures.longest_gap_s < WHOLE_AT_S + 26.0, "{figures:?}");
+}
+
+#[test]
+fn relays_that_carry_a_trickle_do_not_put_that_off() {
+    let (mut workload, detour) = mesh_with_a_detour(100.0);
+    workload.load = Load::steady(100.0, 1000.0);
+    let (wide, narrow) = workload
+        .topology
+        .links
+        .iter()
+        .partition::<Vec<_>, _>(|(a, b)| [a, b].iter().all(|node| !node.is_relay() || detour.contains(node)));
+    assert_eq!(wide.len(), detour.len() + 1);
+    let shape = Shape { delay_ms: 2.0, mbit_s: Some(0.1), ..Shape::default() };
+    workload.add(0.0, Fault::Shape { links: Links::Pairs(narrow), shape });
+    let mut simulation = simulate(workload, without_router());
+    simulation.run_until(WHOLE_AT_S - 1.0);
+    assert!(simulation.figures().saved_per_s > 1.0 && simulation.traffic(detour[5]).bytes == 0);
+    simulation.run_until(WHOLE_AT_S + 2.0);
+    assert!(simulation.traffic(detour[5]).bytes > 0);
+}
