@@ -6,9 +6,9 @@ use scree_mesh::Settings;
 use scree_mesh::limits::WORKING_NODES_MAX;
 use scree_sim::{MeshEndpoints, Options, Simulation};
 
-/// Such a mesh is whole after parts of 128, 256 and 512 relays, of 20 s each. The clock starts 6 s into a stall.
+/// Such a mesh is whole after parts of 128, 256 and 512 relays, of 20 s each. The clock starts after 4 s behind.
 const RELAYS: u32 = WORKING_NODES_MAX as u32 + 6;
-const WHOLE_AT_S: f64 = 66.0;
+const WHOLE_AT_S: f64 = 64.0;
 const DETOUR: u32 = 10;
 
 fn simulate(workload: Workload, options: Options) -> Simulation<MeshEndpoints> {

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use scree_base::{Instant, Topology};
 
 use super::MeshEndpoint;
-use crate::mode::{Confines, Layer, Width};
+use crate::mode::{Confines, Layer, Width, is_vast};
 
 impl MeshEndpoint {
     /// Call it before `layer` sends. A turn that begins takes in the paths that have worked.
@@ -13,7 +13,7 @@ impl MeshEndpoint {
         if layer == Layer::Fast {
             return;
         }
-        let Width::Part(size) = self.width() else {
+        let Width::Part(size) = self.fallback.arbiter.width(self.topology().relays as usize) else {
             return if self.fallback.confines.take().is_some() {
                 self.follow_confines(now, true);
             };
@@ -49,8 +49,7 @@ impl MeshEndpoint {
 
     /// Whether relays are to dial nobody for this node's beacons. Those of the fast router only tell of an end.
     pub(super) fn is_confined(&self) -> bool {
-        let is_vast = Width::after(Default::default(), self.topology().relays as usize) != Width::Whole;
-        self.fallback.confines.is_some() || is_vast && self.layer() == Layer::Fast
+        self.fallback.confines.is_some() || self.layer() == Layer::Fast && is_vast(self.topology().relays as usize)
     }
 
     /// Where the scheduled mode may send.
@@ -60,10 +59,6 @@ impl MeshEndpoint {
 
     pub(super) fn topology(&self) -> &Topology {
         self.slide.charter.topology.as_ref().expect("an endpoint's charter has the topology")
-    }
-
-    fn width(&self) -> Width {
-        Width::after(self.fallback.arbiter.time_behind(), self.topology().relays as usize)
     }
 
     /// Strikes last while a part grows. They do not pass to the whole, since a relay that gets its first beacon with a

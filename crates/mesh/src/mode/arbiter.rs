@@ -8,6 +8,7 @@ use super::history::History;
 use super::policy::{FloodingPolicy, Handover, Policy, Pruning, Review, RouterPolicy, ScheduledPolicy};
 use super::progress::{Monitor, Step};
 use super::turn::Turn;
+use super::widening::Width;
 use super::{Layer, Progress};
 use crate::scheduled::tuning::{BEHIND, RATE_SHARE_OWED, ROUTER_CREDIT, SCHEDULED_CREDIT, TRICKLE_RATE};
 
@@ -61,9 +62,9 @@ impl Arbiter {
         self.monitor.is_overdue
     }
 
-    /// In the present trouble.
-    pub fn time_behind(&self) -> Duration {
-        self.history.lessons.time_behind
+    /// Of a mesh of so many relays, for the fallback modes.
+    pub fn width(&self, relays: usize) -> Width {
+        self.history.lessons.widening.width(relays)
     }
 
     /// The rate and the length that a turn of flooding is expected to have.

@@ -7,6 +7,7 @@ use scree_base::{Instant, Meter};
 use super::Layer;
 use super::progress::Step;
 use super::turn::{Mean, Turn};
+use super::widening::Widening;
 use crate::scheduled::tuning::{
     AMPLE_RATE, BEHIND, RECORD_MEMORY, RECOVERY, ROUTER_CREDIT, TRICKLE_RATE, TURN_FIRST, TURN_MAX,
 };
@@ -26,8 +27,7 @@ pub struct History {
 #[derive(Debug, Default)]
 pub struct Lessons {
     troubled_since: Option<Instant>,
-    /// Since then, under any layer.
-    pub time_behind: Duration,
+    pub widening: Widening,
     /// Each in its last turn.
     pub scheduled_rate: f64,
     pub flooding_rate: Option<f64>,
@@ -106,7 +106,7 @@ impl Lessons {
     fn count(&mut self, step: Step, turn: &Turn) {
         self.has_delivered |= step.delivered_bytes > 0;
         if step.is_behind && self.troubled_since.is_some() {
-            self.time_behind += step.length;
+            self.widening.count(step.length, step.advance_bytes);
         }
         if turn.time_caught_up > BEHIND {
             self.unspread = Duration::ZERO;

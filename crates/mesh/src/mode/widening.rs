@@ -1,13 +1,24 @@
 //! How much of a vast mesh the fallback modes may wake.
 //!
 //! All of it costs each core the same however many there are, and hundreds of relays on a core cannot bear that. So the
-//! modes begin in a part, which doubles until they have the whole mesh. After a while they begin again, since the load
-//! of the whole may be what keeps the stream behind. Only the time behind moves this on, whichever layer sends.
+//! modes begin in a part, which doubles with the time behind until they have the whole mesh. Nothing slows that *sweep*.
+//! If the whole then carries nothing, its own load may be the cause, and a new sweep begins.
 
 use std::time::Duration;
 
 use crate::limits::{PART_RELAYS_MAX, WORKING_NODES_MAX};
-use crate::scheduled::tuning::{PART_RELAYS_FIRST, PART_TIME, WHOLE_TIME_FIRST};
+use crate::scheduled::tuning::{BARREN_TIME_FIRST, PART_RELAYS_FIRST, PART_TIME, TRICKLE_RATE};
+
+const PARTS_MAX: u32 = (PART_RELAYS_MAX / PART_RELAYS_FIRST).ilog2() + 1;
+
+#[derive(Debug, Default)]
+pub struct Widening {
+    earlier_sweeps: u32,
+    /// Since this sweep began.
+    behind: Duration,
+    /// The time behind since the longest sweep would have ended, less what bytes in order have paid for at the least rate.
+    barren: Duration,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Width {
@@ -16,21 +27,29 @@ pub enum Width {
     Whole,
 }
 
-impl Width {
-    /// In a mesh of so many relays, once the stream has been `behind` for so long.
-    pub fn after(mut behind: Duration, relays: usize) -> Width {
-        if relays <= WORKING_NODES_MAX {
-            return Width::Whole;
+impl Widening {
+    /// The stream has been behind for a further `time`, under whichever layer.
+    pub fn count(&mut self, time: Duration, advance_bytes: u64) {
+        if self.behind >= PARTS_MAX * PART_TIME {
+            let paid = Duration::from_secs_f64(advance_bytes as f64 / TRICKLE_RATE);
+            self.barren = (self.barren + time).saturating_sub(paid);
         }
-        let sizes = std::iter::successors(Some(PART_RELAYS_FIRST), |size| Some(2 * size));
-        let parts = sizes.take_while(|&size| size <= PART_RELAYS_MAX.min(relays / 2));
-        let sweep = |count| {
-            let whole = (Width::Whole, WHOLE_TIME_FIRST * 2u32.saturating_pow(count));
-            parts.clone().map(|size| (Width::Part(size), PART_TIME)).chain([whole])
-        };
-        let is_present = |&(_, time): &(Width, Duration)| behind.checked_sub(time).map(|rest| behind = rest).is_none();
-        (0..).flat_map(sweep).find(is_present).expect("the sweeps have no end").0
+        self.behind += time;
+        if self.barren >= BARREN_TIME_FIRST * 2u32.saturating_pow(self.earlier_sweeps) {
+            *self = Widening { earlier_sweeps: self.earlier_sweeps + 1, ..Widening::default() };
+        }
     }
+
+    /// In a mesh of so many relays.
+    pub fn width(&self, relays: usize) -> Width {
+        let doublings = (self.behind.as_secs() / PART_TIME.as_secs()).min(PARTS_MAX.into());
+        let size = PART_RELAYS_FIRST << doublings;
+        if is_vast(relays) && size <= PART_RELAYS_MAX.min(relays / 2) { Width::Part(size) } else { Width::Whole }
+    }
+}
+
+pub fn is_vast(relays: usize) -> bool {
+    relays > WORKING_NODES_MAX
 }
 
 #[cfg(test)]
@@ -39,20 +58,35 @@ mod tests {
 
     use super::*;
 
-    /// Each width of the first half hour, with its seconds.
-    fn widths(relays: usize) -> Vec<(usize, Width)> {
-        (0..1800).map(|s| Width::after(Duration::from_secs(s), relays)).dedup_with_count().collect()
+    /// Each width of the first 1,000 s, with its seconds.
+    fn widths(relays: usize, bytes_in: impl Fn(u64) -> u64) -> Vec<(usize, Width)> {
+        let mut widening = Widening::default();
+        let live = |second| {
+            let width = widening.width(relays);
+            widening.count(Duration::from_secs(1), bytes_in(second));
+            width
+        };
+        (0..1000).map(live).dedup_with_count().collect()
+    }
+
+    fn sweep(whole_s: usize) -> Vec<(usize, Width)> {
+        let parts = [128, 256, 512, 1024, 2048, 4096, 8192].map(|size| (20, Width::Part(size)));
+        [&parts[..], &[(whole_s, Width::Whole)]].concat()
     }
 
     #[test]
     fn a_small_mesh_is_always_whole() {
-        assert_eq!(widths(WORKING_NODES_MAX), [(1800, Width::Whole)]);
+        assert_eq!(widths(WORKING_NODES_MAX, |_| 0), [(1000, Width::Whole)]);
     }
 
     #[test]
-    fn a_vast_mesh_is_whole_after_140_s_and_then_for_twice_as_long_each_time() {
-        let parts = [128, 256, 512, 1024, 2048, 4096, 8192].map(|size| (20, Width::Part(size)));
-        let expected = [320, 640, 420].map(|whole_s| [&parts[..], &[(whole_s, Width::Whole)]].concat());
-        assert_eq!(widths(200_000), expected.concat());
+    fn a_vast_mesh_is_whole_after_140_s_however_much_is_carried_and_stays_so_while_anything_is() {
+        assert_eq!(widths(200_000, |_| 1 << 30), sweep(860));
+        assert_eq!(widths(200_000, |second| if second % 40 == 0 { 40_000 } else { 0 }), sweep(860));
+    }
+
+    #[test]
+    fn while_nothing_is_carried_it_is_whole_for_twice_as_long_after_each_sweep() {
+        assert_eq!(widths(200_000, |_| 0)[..24], [80, 160, 320].map(sweep).concat());
     }
 }

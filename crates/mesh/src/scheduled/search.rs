@@ -20,7 +20,7 @@ pub struct Search {
     fields: Vec<Field>,
 }
 
-/// By node, the least cost from there to the goal.
+/// By [place](Graph::place), the least cost from there to the goal.
 #[derive(Clone, Debug, Default)]
 struct Field {
     distances: Vec<u64>,
@@ -81,7 +81,7 @@ impl Search {
         }
         let (mut path, mut node) = (Vec::new(), graph.origin);
         while node != graph.goal {
-            let distance = |node: NodeId| distances[node.index()];
+            let distance = |node: NodeId| distances[graph.place(node)];
             let onward =
                 graph.hops_from(node).iter().filter(|hop| hop.to != graph.origin && distance(hop.to) < distance(node));
             let costs: Vec<_> = onward.map(|hop| (*hop, cost(hop.link) + distance(hop.to))).collect();

@@ -253,10 +253,9 @@ pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
 /// In a vast mesh the fallback modes first keep to so many relays. The number doubles after each such time behind.
 pub const PART_RELAYS_FIRST: usize = 128;
 pub const PART_TIME: Duration = s(20);
-/// They then have the whole mesh for this long, and twice as long each further time. It holds a turn of flooding.
-pub const WHOLE_TIME_FIRST: Duration = s(320);
+/// They then keep the whole mesh, until it has carried nothing for this long. That doubles each time.
+pub const BARREN_TIME_FIRST: Duration = s(80);
 
-const _: () = assert!(WHOLE_TIME_FIRST.as_secs() > UNSPREAD_MAX.as_secs() + FLOODING_MAX.as_secs());
 const _: () =
     assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);
 const _: () = assert!(HELD_BYTES_MAX / WINDOW_ONE_IN == crate::limits::CONNECTION_BYTES_MAX);
