@@ -4,11 +4,12 @@ use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Fault, Links, Load, Recipe, Shape, Spread, Workload};
 use scree_mesh::Settings;
 use scree_mesh::limits::WORKING_NODES_MAX;
+use scree_mesh::scheduled::tuning::BEHIND;
 use scree_sim::{MeshEndpoints, Options, Simulation};
 
-/// Such a mesh is whole after parts of 128, 256 and 512 relays, of 20 s each. The clock starts after 4 s behind.
 const RELAYS: u32 = WORKING_NODES_MAX as u32 + 6;
-const WHOLE_AT_S: f64 = 64.0;
+/// The clock starts after 4 s behind.
+const WHOLE_AT_S: f64 = 144.0;
 const DETOUR: u32 = 10;
 
 fn simulate(workload: Workload, options: Options) -> Simulation<MeshEndpoints> {
@@ -57,7 +58,7 @@ fn the_scheduled_mode_keeps_up_on_machines_with_200_relays_a_core() {
 
 #[test]
 fn a_path_outside_every_part_is_used_once_the_mesh_is_whole() {
-    let (mut workload, detour) = mesh_with_a_detour(100.0);
+    let (mut workload, detour) = mesh_with_a_detour(180.0);
     corrupt_all_but(&mut workload, &detour, Attack::Sinkhole);
     let mut simulation = simulate(workload, without_router());
     simulation.run_until(WHOLE_AT_S - 1.0);
@@ -69,8 +70,8 @@ fn a_path_outside_every_part_is_used_once_the_mesh_is_whole() {
 
 #[test]
 fn relays_that_carry_a_trickle_do_not_put_that_off() {
-    let (mut workload, detour) = mesh_with_a_detour(100.0);
-    workload.load = Load::steady(100.0, 1000.0);
+    let (mut workload, detour) = mesh_with_a_detour(180.0);
+    workload.load = Load::steady(180.0, 1000.0);
     let (wide, narrow) = workload
         .topology
         .links
@@ -82,6 +83,6 @@ fn relays_that_carry_a_trickle_do_not_put_that_off() {
     let mut simulation = simulate(workload, without_router());
     simulation.run_until(WHOLE_AT_S - 1.0);
     assert!(simulation.figures().saved_per_s > 1.0 && simulation.traffic(detour[5]).bytes == 0);
-    simulation.run_until(WHOLE_AT_S + 2.0);
+    simulation.run_until(WHOLE_AT_S + BEHIND.as_secs_f64() + 1.0);
     assert!(simulation.traffic(detour[5]).bytes > 0);
 }

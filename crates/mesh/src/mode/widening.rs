@@ -7,16 +7,16 @@
 use std::time::Duration;
 
 use crate::limits::{PART_RELAYS_MAX, WORKING_NODES_MAX};
-use crate::scheduled::tuning::{BARREN_TIME_FIRST, PART_RELAYS_FIRST, PART_TIME, TRICKLE_RATE};
-
-const PARTS_MAX: u32 = (PART_RELAYS_MAX / PART_RELAYS_FIRST).ilog2() + 1;
+use crate::scheduled::tuning::{
+    BARREN_TIME_FIRST, PART_ONE_IN, PART_RELAYS_FIRST, PART_TIME, SWEEP_TIME, TRICKLE_RATE,
+};
 
 #[derive(Debug, Default)]
 pub struct Widening {
     earlier_sweeps: u32,
     /// Since this sweep began.
     behind: Duration,
-    /// The time behind since the longest sweep would have ended, less what bytes in order have paid for at the least rate.
+    /// The time behind since it ended, less what bytes in order have paid for at the least rate.
     barren: Duration,
 }
 
@@ -30,7 +30,7 @@ pub enum Width {
 impl Widening {
     /// The stream has been behind for a further `time`, under whichever layer.
     pub fn count(&mut self, time: Duration, advance_bytes: u64) {
-        if self.behind >= PARTS_MAX * PART_TIME {
+        if self.behind >= SWEEP_TIME {
             let paid = Duration::from_secs_f64(advance_bytes as f64 / TRICKLE_RATE);
             self.barren = (self.barren + time).saturating_sub(paid);
         }
@@ -42,9 +42,11 @@ impl Widening {
 
     /// In a mesh of so many relays.
     pub fn width(&self, relays: usize) -> Width {
-        let doublings = (self.behind.as_secs() / PART_TIME.as_secs()).min(PARTS_MAX.into());
-        let size = PART_RELAYS_FIRST << doublings;
-        if is_vast(relays) && size <= PART_RELAYS_MAX.min(relays / 2) { Width::Part(size) } else { Width::Whole }
+        if !is_vast(relays) || self.behind >= SWEEP_TIME {
+            return Width::Whole;
+        }
+        let size = PART_RELAYS_FIRST << (self.behind.as_secs() / PART_TIME.as_secs());
+        Width::Part(size.min(relays / PART_ONE_IN).clamp(PART_RELAYS_FIRST, PART_RELAYS_MAX))
     }
 }
 
@@ -77,6 +79,12 @@ mod tests {
     #[test]
     fn a_small_mesh_is_always_whole() {
         assert_eq!(widths(WORKING_NODES_MAX, |_| 0), [(1000, Width::Whole)]);
+    }
+
+    #[test]
+    fn no_later_part_has_more_than_a_sixteenth_of_the_mesh() {
+        let expected = [(20, Width::Part(128)), (120, Width::Part(250)), (860, Width::Whole)];
+        assert_eq!(widths(4000, |_| 1000), expected);
     }
 
     #[test]

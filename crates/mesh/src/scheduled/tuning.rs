@@ -253,7 +253,11 @@ pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
 /// In a vast mesh the fallback modes first keep to so many relays. The number doubles after each such time behind.
 pub const PART_RELAYS_FIRST: usize = 128;
 pub const PART_TIME: Duration = s(20);
-/// They then keep the whole mesh, until it has carried nothing for this long. That doubles each time.
+/// It stops at this share of the mesh. With 200 relays on each core, flooding twice as many carries nothing.
+pub const PART_ONE_IN: usize = 16;
+/// After this long behind they have the whole mesh.
+pub const SWEEP_TIME: Duration = s(140);
+/// They keep it until it has carried nothing for this long. That doubles each time.
 pub const BARREN_TIME_FIRST: Duration = s(80);
 
 const _: () =
