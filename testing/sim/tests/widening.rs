@@ -1,9 +1,10 @@
 //! The fallback modes in a vast mesh: they keep to a part of it, which widens on a fixed clock.
 
 use scree_base::{NodeId, Topology};
-use scree_faults::{Attack, Fault, Links, Load, Recipe, Shape, Spread, Workload};
+use scree_faults::{Attack, Disk, Fault, Links, Load, Recipe, Shape, Spread, Unsynced, Workload};
 use scree_mesh::Settings;
 use scree_mesh::limits::WORKING_NODES_MAX;
+use scree_mesh::mode::Layer;
 use scree_mesh::scheduled::tuning::BEHIND;
 use scree_sim::{MeshEndpoints, Options, Simulation};
 
@@ -19,6 +20,10 @@ fn simulate(workload: Workload, options: Options) -> Simulation<MeshEndpoints> {
 
 fn without_router() -> Options {
     Options { settings: Settings { fast_router: false, ..Settings::default() }, ..Options::new(1) }
+}
+
+fn crowded(options: Options) -> Options {
+    Options { links: scree_sim::Links::Auto, machines: Some("fleet".parse().unwrap()), ..options }
 }
 
 fn awake(simulation: &Simulation<MeshEndpoints>) -> usize {
@@ -49,8 +54,7 @@ fn corrupt_all_but(workload: &mut Workload, honest: &[NodeId], attack: Attack) {
 #[test]
 fn the_scheduled_mode_keeps_up_on_machines_with_200_relays_a_core() {
     let workload = Recipe::across(1, Spread { relays: 2000, machines: 10 }, Load::steady(6.0, 100.0)).build();
-    let machines = Some("fleet".parse().unwrap());
-    let mut simulation = simulate(workload, Options { links: scree_sim::Links::Auto, machines, ..without_router() });
+    let mut simulation = simulate(workload, crowded(without_router()));
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
     assert!(awake(&simulation) < 200, "{} relays woke", awake(&simulation));
@@ -85,4 +89,20 @@ fn relays_that_carry_a_trickle_do_not_put_that_off() {
     assert!(simulation.figures().saved_per_s > 1.0 && simulation.traffic(detour[5]).bytes == 0);
     simulation.run_until(WHOLE_AT_S + BEHIND.as_secs_f64() + 1.0);
     assert!(simulation.traffic(detour[5]).bytes > 0);
+}
+
+/// The outage outlasts the router's turn, so the scheduled mode has the mesh when it ends.
+#[test]
+fn the_router_gets_crowded_machines_back_after_an_outage() {
+    let recipe = Recipe::across(1, Spread { relays: 2000, machines: 10 }, Load::steady(22.0, 100.0));
+    let doors = recipe.topology().neighbours().swap_remove(NodeId::RECEIVER.index());
+    let mut workload = recipe.build();
+    workload.add(1.0, Fault::Kill { nodes: doors.clone(), unsynced: Unsynced::Lost });
+    workload.add(13.0, Fault::Start { nodes: doors, disk: Disk::Kept });
+    let mut simulation = simulate(workload, crowded(Options::new(1)));
+    simulation.run_until(12.9);
+    assert_eq!(simulation.survey().unwrap().layer, Layer::Scheduled);
+    let figures = simulation.run(1.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+    assert_eq!(simulation.survey().unwrap().layer, Layer::Fast);
 }

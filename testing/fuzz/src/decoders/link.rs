@@ -8,8 +8,8 @@ use scree_base::{NodeId, encode};
 use scree_mesh::FRAME_BYTES_MAX;
 use scree_mesh::account::Ledger;
 use scree_mesh::wire::{
-    Answer, Beacon, Course, Delivery, Flood, Frame, Hop, Micros, Mode, Outcome, Packet, PacketId, Part, Report,
-    ReportKey, RoundId, Stop, Timetable,
+    Answer, Beacon, Course, Delivery, Flood, Frame, Hop, Micros, Mode, Outcome, Packet, PacketId, Report, ReportKey,
+    Stop, Timetable,
 };
 use scree_net::{Cookie, Deframer, Identity, PREAMBLE_BYTES, Preambles};
 
@@ -54,7 +54,6 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     let delivery = Delivery { packet, sealed: Bytes::from_static(&[0; 60]) };
     let beacon =
         Beacon { origin: NodeId::SENDER, epoch: 1, incarnation: incarnation(0), time_us: 2, mode: Mode::Exclusive };
-    let round = RoundId { origin: NodeId::SENDER, incarnation: incarnation(0), number: 1 };
     let others = [
         Frame::Flood(SIGNED_PACKETS[2].clone()),
         Frame::Taken { packet, height: Some(Micros(1)) },
@@ -65,7 +64,6 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
         Frame::Answer { packet, answer: Answer::Delivered(CAST.key(NodeId::RECEIVER).sign(delivery)) },
         Frame::Received { packet },
         Frame::Beacon(CAST.key(NodeId::SENDER).sign(beacon)),
-        Frame::Part(CAST.key(NodeId::SENDER).sign(Part { round, relays: vec![HONEST, CORRUPT] })),
     ];
     let offers = SIGNED_PACKETS.clone().map(|packet| Frame::Offer {
         upstream_incarnation: incarnation(0),
