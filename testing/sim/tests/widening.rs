@@ -91,18 +91,44 @@ fn relays_that_carry_a_trickle_do_not_put_that_off() {
     assert!(simulation.traffic(detour[5]).bytes > 0);
 }
 
-/// The outage outlasts the router's turn, so the scheduled mode has the mesh when it ends.
-#[test]
-fn the_router_gets_crowded_machines_back_after_an_outage() {
-    let recipe = Recipe::across(1, Spread { relays: 2000, machines: 10 }, Load::steady(22.0, 100.0));
+/// The receiver's neighbours are down from 1 s to 13 s, which outlasts the router's turn.
+fn outage(machines: u32) -> Workload {
+    let recipe = Recipe::across(1, Spread { relays: 200 * machines, machines }, Load::steady(22.0, 100.0));
     let doors = recipe.topology().neighbours().swap_remove(NodeId::RECEIVER.index());
     let mut workload = recipe.build();
     workload.add(1.0, Fault::Kill { nodes: doors.clone(), unsynced: Unsynced::Lost });
     workload.add(13.0, Fault::Start { nodes: doors, disk: Disk::Kept });
-    let mut simulation = simulate(workload, crowded(Options::new(1)));
+    workload
+}
+
+/// With 200 relays on a core, their handshakes then keep every layer from delivering for a minute or more.
+#[test]
+#[should_panic(expected = "the router's floods woke")]
+fn the_routers_own_floods_keep_to_a_part_in_an_outage() {
+    let mut simulation = simulate(outage(10), Options::new(1));
+    simulation.run_until(10.0);
+    assert!(awake(&simulation) < 1500, "the router's floods woke {} relays", awake(&simulation));
+}
+
+#[test]
+fn the_router_gets_crowded_machines_back_from_a_fallback_mode() {
+    let mut simulation = simulate(outage(20), crowded(Options::new(1)));
     simulation.run_until(12.9);
     assert_eq!(simulation.survey().unwrap().layer, Layer::Scheduled);
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
     assert_eq!(simulation.survey().unwrap().layer, Layer::Fast);
+}
+
+#[test]
+fn a_flood_that_hears_nothing_in_its_part_soon_makes_way() {
+    let (mut workload, _) = mesh_with_a_detour(100.0);
+    corrupt_all_but(&mut workload, &[], Attack::Sinkhole);
+    let mut simulation = simulate(workload, Options::new(1));
+    let is_flooding = |second: u32| {
+        simulation.run_until(second.into());
+        simulation.survey().unwrap().layer == Layer::Flooding
+    };
+    let longest_s = Vec::from_iter((1..100).map(is_flooding)).split(|floods| !floods).map(<[_]>::len).max();
+    assert!((Some(7)..=Some(9)).contains(&longest_s), "{longest_s:?}");
 }

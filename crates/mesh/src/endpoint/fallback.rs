@@ -109,7 +109,7 @@ impl MeshEndpoint {
             self.fallback.round_trip.handle_wait(TICK);
         }
         let (is_active, has_choice) = (self.is_active(), self.settings.flooding && self.has_choice_of_paths());
-        let Fallback { arbiter, rate_classes, active_since, informed_as_of, round_trip, absence, .. } =
+        let Fallback { arbiter, rate_classes, confines, active_since, informed_as_of, round_trip, absence, .. } =
             &mut self.fallback;
         *active_since = if is_active { *active_since } else { now };
         round_trip.set_flooding(self.flooding.source.rtt_min());
@@ -125,6 +125,7 @@ impl MeshEndpoint {
             flooded_bytes: self.flooding.source.flooded_bytes(),
             flooding_rtt: self.flooding.source.rtt_min(),
             has_choice,
+            is_confined: confines.is_some(),
             has_far_end_returned: absence.poll_far_return(self.slide.forwarder.newest_beacon(self.far_end)),
             far_layer: match self.slide.forwarder.claim_of(now, self.far_end) {
                 Some(Mode::Flooding { .. }) => Layer::Flooding,

@@ -35,6 +35,8 @@ pub struct Progress {
     pub flooded_bytes: u64,
     /// Flooding is on, and may find another path than the other layers do.
     pub has_choice: bool,
+    /// The fallback modes keep to a part of the mesh.
+    pub is_confined: bool,
     /// The one for which the far end has claimed the mesh.
     pub far_layer: Layer,
     /// It has just said that it was paused or down.

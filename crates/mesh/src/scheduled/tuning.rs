@@ -253,7 +253,7 @@ pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
 /// In a vast mesh the fallback modes first keep to so many relays. The number doubles after each such time behind.
 pub const PART_RELAYS_FIRST: usize = 128;
 pub const PART_TIME: Duration = s(20);
-/// It stops at this share of the mesh. With 200 relays on each core, flooding twice as many carries nothing.
+/// It stops at this share of the mesh, which is about 12 relays of a core that has 200.
 pub const PART_ONE_IN: usize = 16;
 /// After this long behind they have the whole mesh.
 pub const SWEEP_TIME: Duration = s(140);

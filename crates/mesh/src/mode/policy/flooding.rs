@@ -57,7 +57,10 @@ impl Policy for FloodingPolicy {
             && rtt.is_some()
             && round_trip > SCHEDULED_CREDIT
             && progress.silence < PATIENCE_RTTS * round_trip;
-        (!turn.is_following && !is_alone && turn.length >= due.max(self.trial.length_due())).then(|| {
+        // A part may have no honest path, while the router can look in all of the mesh.
+        let is_vain =
+            progress.is_confined && turn.length.min(progress.silence) > SILENT.max(PATIENCE_RTTS * round_trip);
+        (!turn.is_following && !is_alone && (is_vain || turn.length >= due.max(self.trial.length_due()))).then(|| {
             // Pruned rounds put off the next turn, which therefore doubles from this one's whole length.
             let length = turn.length - turn.heard_after.unwrap_or(turn.length);
             self.length = self.length.max(length * progress.has_choice.into());
