@@ -31,8 +31,10 @@ mod readers;
 mod reinstate;
 mod salvage;
 mod scan;
+mod scope;
 mod send;
 mod status;
+mod stream;
 mod tls;
 mod upkeep;
 mod values;
@@ -61,6 +63,8 @@ pub enum Command {
     Rekey(upkeep::Rekey),
     /// Change who belongs to the mesh, and sign that
     Member(member::Member),
+    /// Add a stream to a mesh, or sign its streams with a new root key
+    Stream(stream::Stream),
     /// Have the mesh carry signed changes to every node, and name those that lag
     Publish(publish::Publish),
     /// Hand over the lead of a group, or end its wait for a member
@@ -110,18 +114,18 @@ pub enum Command {
     Fleet(fleet::Fleet),
     /// Work with the receiver's signed receipts
     #[command(subcommand)]
-    Receipt(Proof),
+    Receipt(Proof<verify::VerifyReceipt>),
     /// Work with the evidence behind exclusions
     #[command(subcommand)]
-    Evidence(Proof),
+    Evidence(Proof<verify::Verify>),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
 }
 
 #[derive(Subcommand)]
-pub enum Proof {
+pub enum Proof<T: clap::Args> {
     /// Check a file offline, and say what it proves
-    Verify(verify::Verify),
+    Verify(T),
 }
 
 impl Command {
@@ -133,6 +137,7 @@ impl Command {
             Command::Keygen(keygen) => keygen.run(),
             Command::Rekey(rekey) => rekey.run(),
             Command::Member(member) => member.run(),
+            Command::Stream(stream) => stream.run(),
             Command::Publish(publish) => publish.run(),
             Command::Fleet(fleet) => fleet.run(),
             Command::Group(group) => group.run(),
@@ -154,7 +159,7 @@ impl Command {
             Command::Confirm(confirm) => run_client(confirm.run()),
             Command::ResetReader(reset) => run_client(reset.run()),
             Command::Offsets(offsets) => offsets.run(),
-            Command::Receipt(Proof::Verify(verify)) => verify.receipt(),
+            Command::Receipt(Proof::Verify(verify)) => verify.run(),
             Command::Evidence(Proof::Verify(verify)) => verify.evidence(),
             Command::Completions { shell } => print_completions(shell),
         }
