@@ -14,6 +14,7 @@ One run each, of `scree-lab draw` on a busy machine. The simulated ones use `--m
 | 2,800 real relays on 14 cores | not run | all, p99 41 ms; 143 relays carried it |
 | 4,000 simulated | nothing, on 18.8 cores | all, p99 85 ms, on 1.0 |
 | 20,000 simulated | not run | all, p99 84 ms |
+| 200,000 simulated, for 8 s, on links of 2 ms | not run | all, p99 72 ms, on 1.0 core |
 | 4,000 simulated, two thirds corrupt and no flooders | not run | all, p99 4.2 s |
 | 2,000 real on 10 cores, half of them of 0.5.0 | | **nothing** |
 | 200 real on 10 cores among 1,000 absent ones, all or half of 0.5.0 | | all |
