@@ -1,5 +1,8 @@
 //! What passes between QUIC and the kernel in one piece.
 
+/// The kernel joins datagrams up to this size.
+pub(super) const BATCH_BYTES_MAX: usize = 64 << 10;
+
 /// Datagrams laid end to end. All but the last are `stride` bytes long.
 #[derive(Clone, Copy, Debug)]
 pub struct Batch<'a> {

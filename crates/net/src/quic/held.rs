@@ -16,6 +16,8 @@ const PIECE_OVERHEAD_BYTES: usize = 160;
 pub struct Held {
     pub sending_bytes: usize,
     pub receiving_bytes: usize,
+    /// Some of those wait for an earlier piece.
+    pub has_gap: bool,
 }
 
 /// Pieces of a stream that wait for an earlier one, or for their turn. QUIC could keep them itself, but would not say

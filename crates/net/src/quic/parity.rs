@@ -45,7 +45,7 @@ pub struct Cut {
     pub datagram_bytes_max: usize,
     pub checks: usize,
     pub feedback: Feedback,
-    /// The far end need not wake for it. Only a short packet can say so.
+    /// The far end need not wake for it.
     pub is_quiet: bool,
 }
 
@@ -145,7 +145,7 @@ impl Protector {
     pub fn protect(&mut self, packet: &mut Vec<u8>, cut: Cut) -> Batch<'_> {
         let label = self.label(packet.len(), cut);
         let width = label.width();
-        let has_mark = cut.is_quiet && label.pieces == 1 && width < piece_bytes_max(cut.datagram_bytes_max);
+        let has_mark = cut.is_quiet && HEADER_BYTES + width + QUIET_MARK.len() <= cut.datagram_bytes_max;
         let mark: &[u8] = if has_mark { &QUIET_MARK } else { &[] };
         packet.resize(label.pieces() * width, 0);
         self.buffer.clear();

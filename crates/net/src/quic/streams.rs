@@ -61,6 +61,10 @@ impl Streams {
         self.incoming.is_some()
     }
 
+    pub fn has_gap(&self) -> bool {
+        self.early.bytes() > 0
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.early.bytes() + self.deframer.held_bytes()
     }

@@ -14,6 +14,7 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::io::Errno;
 use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
+use super::batch::BATCH_BYTES_MAX;
 use super::filter;
 use super::mtu::DATAGRAM_BYTES_MIN;
 use super::quiet::Quiet;
@@ -26,8 +27,6 @@ use crate::{Batch, Tcp, listen};
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 /// What may wait for room in a socket's buffer. Beyond it the line is overrun, and datagrams are dropped as at any queue.
 const BACKLOG_BYTES_MAX: usize = KERNEL_BUFFER_BYTES;
-/// The kernel joins datagrams up to this size.
-const SLOT_BYTES: usize = 64 << 10;
 /// It takes no more in one call, since that with its headers has to pass for one datagram.
 const SEND_BYTES_MAX: usize = 63 << 10;
 /// No IPv4 path has to fragment these.
@@ -66,6 +65,9 @@ pub trait Datagrams: Send + 'static {
     /// From now on datagrams that are marked as quiet need not end a wait. Each has so many bytes, an even number, before
     /// its header. Call it once.
     fn allow_quiet(&mut self, _prefix_bytes: usize) {}
+
+    /// While it is set they do end a wait, also those that have come already.
+    fn heed_quiet(&mut self, _is_heeded: bool) {}
 
     /// When `receive` is known to have something. Other arrivals wake the wire.
     fn next_at(&self) -> Option<Instant>;
@@ -136,6 +138,12 @@ impl Udp {
     /// For a datagram that is to leave from the port that links are dialled from.
     pub fn listening_socket(&self) -> io::Result<UdpSocket> {
         self.sockets[0].udp.try_clone()
+    }
+
+    /// The kernel then puts all datagrams into the one socket that is left.
+    fn give_up_quiet(&mut self, error: &io::Error) {
+        self.warnings.warn(format_args!("every datagram will wake this node from now on: {error}"));
+        self.quiet = None;
     }
 
     /// Returns its place.
@@ -284,6 +292,10 @@ impl Datagrams for Option<Udp> {
         self.iter_mut().for_each(|datagrams| datagrams.allow_quiet(prefix_bytes));
     }
 
+    fn heed_quiet(&mut self, is_heeded: bool) {
+        self.iter_mut().for_each(|datagrams| datagrams.heed_quiet(is_heeded));
+    }
+
     fn next_at(&self) -> Option<Instant> {
         self.as_ref()?.next_at()
     }
@@ -323,7 +335,7 @@ impl Datagrams for Udp {
                 }
             }
         }
-        let (own, mut turn_bytes, mut is_quiet_read) = (self.sockets[0].address, 0, false);
+        let (own, mut turn_bytes) = (self.sockets[0].address, 0);
         let mut hear = |own: Option<SocketAddr>, meta: &RecvMeta, bytes: &[u8], is_quiet: bool| {
             let local_ip = meta.dst_ip.filter(|_| own.is_some_and(|it| it.ip().is_unspecified()));
             let from = Remote { local_ip: local_ip.map(|ip| ip.to_canonical()), ..canonical(meta.addr).into() };
@@ -334,21 +346,20 @@ impl Datagrams for Udp {
         };
         while turn_bytes < BYTES_PER_TURN && self.watch.is_readable.swap(false, Relaxed) {
             if self.slots.is_empty() {
-                self.slots = vec![0; SLOTS * SLOT_BYTES];
+                self.slots = vec![0; SLOTS * BATCH_BYTES_MAX];
             }
-            let mut chunks = self.slots.chunks_mut(SLOT_BYTES);
+            let mut chunks = self.slots.chunks_mut(BATCH_BYTES_MAX);
             let mut slots: [_; SLOTS] =
                 std::array::from_fn(|_| IoSliceMut::new(chunks.next().expect("it has so many")));
             for (place, socket) in self.sockets.iter().enumerate() {
                 let mut metas = [RecvMeta::default(); SLOTS];
                 let count = socket.state.recv((&socket.udp).into(), &mut slots, &mut metas).unwrap_or(0);
                 self.watch.is_readable.fetch_or(count == SLOTS, Relaxed);
-                // Second, so that it has all that came before these.
-                self.quiet.iter_mut().filter(|_| !std::mem::replace(&mut is_quiet_read, true)).for_each(Quiet::read);
                 for (slot, meta) in slots.iter().zip(&metas).take(count) {
+                    // That socket is read second, and so has all that came before this.
                     let until = meta.timestamp.unwrap_or(Duration::MAX);
                     while let Some((meta, bytes)) = self.quiet.as_mut().and_then(|quiet| quiet.poll(until)) {
-                        hear(Some(own), &meta, &bytes, true);
+                        hear(Some(own), meta, bytes, true);
                     }
                     turn_bytes += weight_bytes(Batch { bytes: &slot[..meta.len], stride: meta.stride });
                     hear((place == 0).then_some(own), meta, &slot[..meta.len], false);
@@ -356,19 +367,24 @@ impl Datagrams for Udp {
             }
         }
         let Some(quiet) = &mut self.quiet else { return };
-        if !is_quiet_read {
-            quiet.read();
+        while let Some((meta, bytes)) = quiet.poll(Duration::MAX) {
+            hear(Some(own), meta, bytes, true);
         }
-        std::iter::from_fn(|| quiet.poll(Duration::MAX)).for_each(|(meta, bytes)| hear(Some(own), &meta, &bytes, true));
         if let Err(error) = quiet.end_turn(self.watch.is_readable.load(Relaxed)) {
-            self.warnings.warn(format_args!("cannot sort datagrams any more: {error}"));
-            self.quiet = None;
+            self.give_up_quiet(&error);
         }
     }
 
     fn allow_quiet(&mut self, prefix_bytes: usize) {
         let quiet = Quiet::beside(&self.sockets[0].udp, prefix_bytes, KERNEL_BUFFER_BYTES);
         self.quiet = quiet.inspect_err(|error| tracing::debug!("every datagram will wake this node: {error}")).ok();
+    }
+
+    fn heed_quiet(&mut self, is_heeded: bool) {
+        let Some(Quiet { udp, .. }) = &self.quiet else { return };
+        if let Err(error) = if is_heeded { self.watch.add(udp) } else { self.watch.remove(udp) } {
+            self.give_up_quiet(&error);
+        }
     }
 
     fn next_at(&self) -> Option<Instant> {
@@ -486,7 +502,9 @@ mod tests {
             let (mut udp, port) = listen(own);
             udp.allow_quiet(0);
             let to = at(ip, port);
-            for (bytes, checks) in [30, 31, 255, 256, 399].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+            for (bytes, checks) in
+                [30, 31, 255, 256, 1222, 1223, 5000, 50_001].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)])
+            {
                 for is_quiet in [true, false] {
                     let (bytes, stride) = datagrams(bytes, checks, is_quiet);
                     assert_eq!(Batch { bytes: &bytes, stride }.is_quiet(), is_quiet);
@@ -494,7 +512,7 @@ mod tests {
                 }
             }
             let ((quiet, stride), (loud, _)) = (datagrams(40, 0, true), datagrams(40, 0, false));
-            for other in [([quiet, loud].concat(), stride), datagrams(5000, 0, true), (vec![1; 3], 3)] {
+            for other in [([quiet, loud].concat(), stride), (vec![0; 30], 30), (vec![1; 3], 3)] {
                 assert_eq!(sort(&mut udp, to, &[other]), [false]);
             }
         }

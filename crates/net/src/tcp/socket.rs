@@ -405,6 +405,10 @@ impl DatagramWatch {
         self.registry.register(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::READABLE)
     }
 
+    pub fn remove(&self, socket: &impl AsRawFd) -> io::Result<()> {
+        self.registry.deregister(&mut SourceFd(&socket.as_raw_fd()))
+    }
+
     /// Whether room to send should end a wait too. If it always did, each send would bring a wake.
     pub fn await_room(&self, socket: &impl AsRawFd, is_wanted: bool) -> io::Result<()> {
         let interest = if is_wanted { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };

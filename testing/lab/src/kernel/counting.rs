@@ -121,6 +121,10 @@ impl Datagrams for CountedUdp {
         self.real.allow_quiet(prefix_bytes);
     }
 
+    fn heed_quiet(&mut self, is_heeded: bool) {
+        self.real.heed_quiet(is_heeded);
+    }
+
     fn next_at(&self) -> Option<Instant> {
         self.real.next_at()
     }

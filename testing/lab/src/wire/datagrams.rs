@@ -40,6 +40,7 @@ pub struct FaultyDatagrams<D> {
     /// When each neighbour's latest volley reaches this node's line. Jitter keeps the order.
     reached: BTreeMap<NodeId, Duration>,
     held_bytes: usize,
+    heeds_quiet: bool,
     /// Kept to spare each send an allocation.
     stamped: Vec<u8>,
     spares: Vec<Vec<u8>>,
@@ -54,8 +55,8 @@ struct Volley {
     stride: usize,
     /// It has its place on this node's line.
     landed: bool,
-    /// How long that can wait.
-    booking_delay: Duration,
+    /// Until then, the least that it will take there.
+    landing_time: Duration,
     /// The node does not wake for it, here as on a real network.
     is_quiet: bool,
 }
@@ -71,6 +72,7 @@ impl<D: Datagrams> FaultyDatagrams<D> {
             volleys_launched: 0,
             reached: BTreeMap::new(),
             held_bytes: 0,
+            heeds_quiet: false,
             stamped: Vec::new(),
             spares: Vec::new(),
         }
@@ -147,13 +149,20 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
         self.real.allow_quiet(STAMP_BYTES + prefix_bytes);
     }
 
+    fn heed_quiet(&mut self, is_heeded: bool) {
+        self.heeds_quiet = is_heeded;
+        self.real.heed_quiet(is_heeded);
+    }
+
     fn next_at(&self) -> Option<Instant> {
-        let mut soonest = None;
-        for (&(at, _), volley) in self.travelling.iter().filter(|(_, volley)| !volley.is_quiet) {
+        let (mut soonest, mut line_free_at) = (None, Duration::ZERO);
+        for (&(at, _), volley) in &self.travelling {
             if soonest.is_some_and(|soonest| soonest <= at) {
                 break;
             }
-            soonest = soonest.into_iter().chain([at + volley.booking_delay]).min();
+            line_free_at = (line_free_at.max(at) + volley.landing_time).min(at + BOOKING_DELAY_MAX);
+            let arrives = if volley.landed { at } else { line_free_at };
+            soonest = soonest.into_iter().chain((!volley.is_quiet || self.heeds_quiet).then_some(arrives)).min();
         }
         let arrival = soonest.map(clock::instant);
         arrival.into_iter().chain(self.real.next_at().filter(|_| self.held_bytes < HELD_BYTES_MAX)).min()
@@ -188,14 +197,14 @@ impl Volley {
         datagrams.iter().for_each(|(_, datagram)| bytes.extend_from_slice(datagram));
         let (link, stride, is_quiet) = (links.incoming(peer), first.len(), quiet_since.is_some());
         let reaches = link.send_volley(sent, &mut bytes, stride)?;
-        let booking_delay = link.landing_time(bytes.len(), stride).min(BOOKING_DELAY_MAX);
-        Some((reaches, Volley { peer, from, sent, bytes, stride, landed: false, booking_delay, is_quiet }))
+        let landing_time = link.landing_time(bytes.len(), stride);
+        Some((reaches, Volley { peer, from, sent, bytes, stride, landed: false, landing_time, is_quiet }))
     }
 
     /// Cuts off what the line has no room for. Returns when the rest has crossed it, if anything is left.
     fn land(&mut self, at: Duration, link: &Link) -> Option<Duration> {
         let arrives = link.land_volley(at, &mut self.bytes, self.stride)?;
-        (self.landed, self.booking_delay) = (true, Duration::ZERO);
+        (self.landed, self.landing_time) = (true, Duration::ZERO);
         Some(arrives)
     }
 }

@@ -47,6 +47,7 @@ pub(super) struct State {
     /// Each with the time when it came, if it has not woken the process.
     volleys: VecDeque<(Option<Duration>, Volley)>,
     allows_quiet: bool,
+    heeds_quiet: bool,
     volley_bytes: usize,
     /// Whose datagrams the socket's filter drops.
     pub shed: Vec<NodeId>,
@@ -103,6 +104,7 @@ impl Kernel {
             ready: Vec::new(),
             volleys: VecDeque::new(),
             allows_quiet: false,
+            heeds_quiet: false,
             volley_bytes: 0,
             shed: Vec::new(),
             calls: Vec::new(),
@@ -158,12 +160,12 @@ impl State {
             self.volley_bytes += volley.bytes.len();
             self.volleys.push_back((is_quiet.then_some(now), volley));
         }
-        !is_quiet
+        !is_quiet || self.heeds_quiet
     }
 
     pub fn end_process(&mut self, now: Duration) {
         self.calls.extend(std::mem::take(&mut self.streams).into_keys().map(|socket| (now, Call::Close(socket))));
-        self.allows_quiet = false;
+        (self.allows_quiet, self.heeds_quiet) = (false, false);
         (self.clock, self.deadline, self.ready, self.volleys, self.volley_bytes, self.shed) = Default::default();
     }
 
@@ -327,8 +329,13 @@ impl Datagrams for Kernel {
         self.lock().allows_quiet = true;
     }
 
+    fn heed_quiet(&mut self, is_heeded: bool) {
+        self.lock().heeds_quiet = is_heeded;
+    }
+
     fn next_at(&self) -> Option<Instant> {
-        let has_more = self.lock().volleys.iter().any(|(came, _)| came.is_none());
+        let heeds_quiet = self.lock().heeds_quiet;
+        let has_more = self.lock().volleys.iter().any(|(came, _)| came.is_none() || heeds_quiet);
         has_more.then(|| self.now())
     }
 

@@ -208,6 +208,7 @@ struct Tray {
     outgoing: Vec<Vec<u8>>,
     incoming: Vec<Vec<u8>>,
     time_per_send: Duration,
+    heeds_quiet: bool,
 }
 
 impl Pair {
@@ -289,6 +290,10 @@ impl Datagrams for Tray {
 
     fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
         self.incoming.drain(..).for_each(|bytes| deliver(ADDRESS.into(), Batch { bytes: &bytes, stride: bytes.len() }));
+    }
+
+    fn heed_quiet(&mut self, is_heeded: bool) {
+        self.heeds_quiet = is_heeded;
     }
 
     fn next_at(&self) -> Option<Instant> {
