@@ -8,6 +8,7 @@ use super::history::History;
 use super::policy::{FloodingPolicy, Handover, Policy, Pruning, Review, RouterPolicy, ScheduledPolicy};
 use super::progress::{Monitor, Step};
 use super::turn::Turn;
+use super::widening::Width;
 use super::{Layer, Progress};
 use crate::scheduled::tuning::{BEHIND, RATE_SHARE_OWED, ROUTER_CREDIT, SCHEDULED_CREDIT, TRICKLE_RATE};
 
@@ -59,6 +60,11 @@ impl Arbiter {
     /// Whether data has waited for longer than the quickest path explains.
     pub fn is_overdue(&self) -> bool {
         self.monitor.is_overdue
+    }
+
+    /// Of a mesh of so many relays, for the fallback modes.
+    pub fn width(&self, relays: usize) -> Width {
+        self.history.lessons.widening.width(relays)
     }
 
     /// The rate and the length that a turn of flooding is expected to have.
