@@ -73,6 +73,7 @@ What those need to know:
 - [Groups: Raft on disks that go back](groups.md). The core, its checks, and two losses that were closed.
 - [Handovers](handovers.md). Where their time goes, and an heir that takes requests at once.
 - [A failover without a handshake](failover.md). The sender and the receiver on a group's log, and what the trial found there.
+- [An election timeout that follows the leader's hiccups](election-timeout.md). 100 ms on a quiet machine, and what else a failover waits for.
 - [A member's folder](member-folders.md). Refills between members, pruning, damage and growth.
 - [Groups in the daemon, and for operators](groups-in-the-daemon.md). Exclusions without consensus, a leader without a line, and the flood that slowed each handover.
 - [Attacking groups and the membership log](attacking-groups.md). A replaced majority that ran on, and a roster that went back.
@@ -127,6 +128,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Relays pay for waking up](cold-relays.md). The profile of a real mesh, and eleven cures of which most failed.
 - [The top rate was lost at the door](top-rate.md). A starved producer, hashing under a lock, a thread for sealing, and seven things that gained too little.
 - [What limits each figure](roofline.md). Cores by thread, the hardware's limits, and the speed of the commands and clients.
+- [Where the endpoints' time goes](endpoint-stages.md). The stages, five cures that gained too little, and parity's part in the tail.
 - [One signature check for each hand-over](shared-signatures.md). Custody for several packets, checked late; a Merkle root for packets; the hop's roofline.
 - [A review of shards and shared signatures](reviewing-shards.md). Nine attempts by the holder of the relays' keys, and why each fails.
 - [Checking a dropper's story](false-pleas.md). An honest relay hints at every outage.

@@ -36,6 +36,7 @@ Against 35b9deac, with LTO, on a host that was noisier:
 
 Both builds were slow on seed 51102, and took up to a third more cores. **`field` on seed 51103 was worse after the fixes in both sets,** where c8e918b0 had 74.6 ms
 twice. That was not traced. Parity reads each file of 64 MiB and syncs another when it closes, so a run with `parity = false` is the first thing to try.
+[A trace of the commits](endpoint-stages.md#parity-and-the-tail) has since found no such stall.
 
 ## What a start costs
 

@@ -50,7 +50,7 @@ The audit's own figure is up to 2 cores higher on such short runs of `corvane`, 
 
 ## What to do next
 
-1. Write the ring and the log side by side, and keep the rule that a commit which either disk refuses is not found later.
+1. Give the sender's clients more threads while they are busy. [The ring and the log](endpoint-stages.md) are written side by side by now.
 2. Time a packet from when it is sealed. The sealer could then serve short paths too. [Resting lanes](top-rate.md#tried-and-not-kept) would spare that thread another tenth of a core.
 3. Let an endpoint's mesh thread run its links while it has time to spare. By reckoning that saves 0.2 cores and half a millisecond on `calm`.
 4. `calm` needs half as many packets, or a server of our own for `Submit`, to come near 3.5 cores. The first adds most of a millisecond.
