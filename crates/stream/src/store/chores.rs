@@ -115,7 +115,7 @@ impl Chores {
     /// [`Chores::resume`].
     pub fn suspend(&mut self) {
         self.filler.finish();
-        (self.filled, self.bypassed, self.is_suspended) = (None, None, true);
+        (self.filled, self.bypassed, self.prunable_through, self.is_suspended) = (None, None, 0, true);
     }
 
     /// That snapshot is stored. Gives what is released of its history.

@@ -55,3 +55,9 @@ fn seeds_with_parity_pass() {
 fn a_seed_replays() {
     assert_eq!(run(8), run(8));
 }
+
+/// In each, a member's log is replaced by a shorter one while its pruning waits for the receiver.
+#[test]
+fn what_was_due_to_be_pruned_is_forgotten_with_its_log() {
+    [910_073, 910_577, 910_795].into_iter().map(run).for_each(drop);
+}
