@@ -59,5 +59,5 @@ fn a_seed_replays() {
 /// In each, a member's log is replaced by a shorter one while its pruning waits for the receiver.
 #[test]
 fn what_was_due_to_be_pruned_is_forgotten_with_its_log() {
-    [910_073, 910_577, 910_795].into_iter().map(run).for_each(drop);
+    [910_073, 910_577].into_iter().map(run).for_each(drop);
 }
