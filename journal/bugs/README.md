@@ -20,6 +20,7 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), and the answers are not signed |
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade, and can pass by hand](fork-without-digests-revives-a-key.md) | `nor_does_one_whose_charter_overwrites...` | other forks are refused |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
+| stop | [a `main` that cannot open stops its site](a-main-that-cannot-open-stops-its-site.md) | `a_main_whose_folder_cannot_be_opened...` | the site's papers, status and twins all hang on `main` |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
 | stop | [replaced members elect if a config goes back too](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | [a limit of the design](../../docs/promises.md#limits-of-screes-design); what they accept can be salvaged |

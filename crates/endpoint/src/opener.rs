@@ -17,6 +17,7 @@ use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
 use crate::folders::room::Floor;
+use crate::folders::streams::advice_for;
 use crate::hosted::{Hosted, Open, Planned, Service};
 use crate::papers::Papers;
 use crate::site::exclusions::Exclusions;
@@ -62,7 +63,7 @@ impl Opener {
     fn keep_trying(&self, stream: &Planned, untried: mpsc::Sender<()>) {
         let (slot, mut untried, mut gap) = (&self.hosted.slots()[stream.slot], Some(untried), RETRY_GAP_MIN);
         while let Err(error) = tracing::info_span!("stream", name = slot.name).in_scope(|| self.open(stream)) {
-            slot.note_obstacle(format!("{error:#}"));
+            slot.note_obstacle(advice_for(&slot.name, &format!("{error:#}")));
             untried.take();
             thread::sleep(gap);
             gap = RETRY_GAP_MAX.min(2 * gap);

@@ -14,6 +14,7 @@ use scree_stream::{Seated, Store};
 
 use crate::driver::{Driver, Role};
 use crate::folders::data::{anchor_path, note_format, open_stream};
+use crate::folders::streams::cannot_open;
 use crate::folders::{OpenLone, flush, upgrade};
 use crate::leadership::Leadership;
 use crate::papers::Papers;
@@ -54,8 +55,7 @@ impl<R: Role> Stream<R> {
             }
         };
         let upgraded_anchor = Some(anchor.clone()).filter(|anchor| upgrade::is_members_first(&**anchor));
-        let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
-        let (seated, store) = open_stream(&*disk, open).with_context(unreadable)?;
+        let (seated, store) = open_stream(&*disk, open).with_context(|| cannot_open(endpoint))?;
         note_format(&*anchor).ok();
         if site.roster.is_none() {
             key_notes::write(&anchor_path(config)?, charter, key);

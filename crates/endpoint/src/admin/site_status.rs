@@ -56,8 +56,7 @@ fn add_stream(site: &mut Summary, mains: &[Finding], name: &str, status: Status)
     let is_said =
         |it: &Finding| mains.iter().any(|said| said.reason == it.reason || is_of_mesh(said) && is_of_mesh(it));
     for finding in status.summary.findings.iter().filter(|it| !(is_of_site(it) && is_said(it))) {
-        let option = finding.words.contains("`scree ").then(|| format!(" Give such commands `--stream {name}`."));
-        let words = format!("In the stream {name}: {}{}", finding.words, option.unwrap_or_default());
+        let words = format!("In the stream {name}: {}", finding.words);
         site.insert(Finding { words, ..finding.clone() });
     }
     site.streams.insert(name.to_owned(), status.into());

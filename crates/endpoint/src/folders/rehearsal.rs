@@ -11,12 +11,13 @@ use scree_node::{Config, folder, key_file, key_notes};
 use scree_stream::{Machine, OpenError, Receiver, Role, Seated, Sender, is_lone_anchor, retire_if_left_over};
 
 use super::data::{anchor_path, is_earlier};
+use super::streams::cannot_open;
 use crate::folders::OpenLone;
 
 /// The endpoint must not be running. It takes the time and the memory of a start.
 pub fn rehearse_start(config: &Config, identity: &Identity) -> Result<()> {
     let opened = open_end(config, identity).or_else(|error| if is_too_early(&error) { Ok(()) } else { Err(error) });
-    opened.context(format!("cannot open the log in {}", config.endpoint()?.data.display()))
+    opened.context(cannot_open(config.endpoint()?))
 }
 
 /// Whether the next start is a member's. A lone end whose growth is published goes on alone while that would give up

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use scree_base::{Charter, NodeId};
 use scree_node::layout::{stream_folder, stream_of};
 use scree_node::{Config, EndpointConfig, StreamFile, folder, key_file};
@@ -49,6 +50,25 @@ pub fn left_out_among(config: &Config, in_data: Vec<String>) -> Result<BTreeSet<
     let (endpoint, names) = (config.endpoint()?, [in_data, folder::list(&anchor_path(config)?)?].concat());
     let streams = names.iter().filter_map(|name| stream_of(name));
     Ok(streams.filter(|&stream| !endpoint.streams.contains_key(stream)).map(str::to_owned).collect())
+}
+
+/// Precedes the reason, whose remedy may be to empty or replace "the data folder".
+pub fn cannot_open(endpoint: &EndpointConfig) -> String {
+    let scope = match endpoint.stream.declaration {
+        Some(_) => " (what follows concerns only that folder, and its own anchor)",
+        None if endpoint.streams.is_empty() => "",
+        None => " (the folders stream-* in it are other streams', and must stay)",
+    };
+    format!("cannot open the log in {}{scope}", endpoint.data.display())
+}
+
+/// Has each command that the words advise name the stream, since it would otherwise mean `main`, or all.
+pub fn advice_for(name: &str, words: &str) -> String {
+    let takes_stream = |code: &str| {
+        let command = code.strip_prefix("scree ").and_then(|rest| rest.split(' ').next());
+        command.is_some_and(|it| ["confirm", "drain", "reinstate", "reset-reader", "salvage", "vouch"].contains(&it))
+    };
+    words.split('`').map(|it| if takes_stream(it) { format!("{it} --stream {name}") } else { it.to_owned() }).join("`")
 }
 
 pub fn refuse_streams_in_groups(config: &Config, charter: &Charter) -> Result<()> {

@@ -56,6 +56,7 @@ use self::verdict::Evidence;
 pub use self::verdict::VERDICT_WAIT_MAX;
 pub use self::watched::{Look, Watched};
 use super::driver::{Driver, Role};
+use super::folders::streams::advice_for;
 use super::kafka::Crowding;
 use super::lag::Arrivals;
 use super::leadership::Lead;
@@ -85,6 +86,8 @@ pub struct Watch<R> {
     exclusions: Exclusions,
     probe: Probe,
     has_fast_router: bool,
+    /// Its name, unless it is `main`.
+    further_stream: Option<String>,
     /// Those that a client has any use for at this site.
     grpc_services: &'static [&'static str],
     readers: BTreeSet<String>,
@@ -173,6 +176,7 @@ impl<R: Role> Watch<R> {
             exclusions,
             probe: Probe::start(log, endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
+            further_stream: endpoint.stream.declaration.as_ref().map(|it| it.name.clone()),
             grpc_services: match config.node.end() {
                 _ if !endpoint.streams.is_empty() => &[sender_server::SERVICE_NAME, receiver_server::SERVICE_NAME],
                 NodeId::SENDER => &[sender_server::SERVICE_NAME],
@@ -235,7 +239,7 @@ impl<R: Role> Watch<R> {
 
     /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
     fn status_by(&self, roll: &Roll) -> Status {
-        let (report, window) = self.read_stream();
+        let (mut report, window) = self.read_stream();
         let group = self.group_report().map(|report| Group::new(self.node, report, roll));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let intake_closed = self.driver.inspect(|role, _| self.papers.intake.is_closed(&role.leadership().seated));
@@ -266,7 +270,11 @@ impl<R: Role> Watch<R> {
             lagging_readers: clients::lagging(&readers, self.reader_lag_s_max),
         }
         .findings();
-        let findings = self.with_membership(findings, samples.unanswered_since);
+        let mut findings = self.with_membership(findings, samples.unanswered_since);
+        if let Some(name) = &self.further_stream {
+            let all_words = findings.iter_mut().map(|it| &mut it.words).chain(&mut report.detail);
+            all_words.for_each(|words| *words = advice_for(name, words));
+        }
         let summary = Summary {
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),

@@ -2,11 +2,13 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_uid};
-use scree_node::{Config, issue_notes};
+use scree_log::Overlay;
+use scree_node::{Config, folder, issue_notes};
 use scree_stream::{MAIN, StopId, Uncovered};
 
 use super::admin::Admins;
@@ -79,6 +81,12 @@ impl Reinstate {
         become_owner_of(data).with_context(|| format!("cannot act as the owner of {}", data.display()))?;
         // Even a stream that it could not open is the running endpoint's.
         let of_main = scree_endpoint::lock_data(data)?;
+        if let (None, Some(id)) = (&self.stream, self.stop) {
+            let mut others = config.endpoint()?.streams.keys();
+            if let Some(name) = others.find(|name| has_stop(&config, name, id).unwrap_or(false)) {
+                bail!("the stream {name} has a stop {id}; say with --stream whether you mean that or main");
+            }
+        }
         note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
         let config = scree_endpoint::stream_config(&config, self.stream.as_deref().unwrap_or(MAIN))?;
         let (own, node) = (&config.endpoint()?.data, config.node);
@@ -104,6 +112,14 @@ impl Reinstate {
         }
         Ok(())
     }
+}
+
+/// Changes nothing. Streams that stop together can have the same id.
+fn has_stop(site: &Config, stream: &str, id: StopId) -> Result<bool> {
+    let own = scree_endpoint::stream_config(site, stream)?;
+    let view = |path: &Path| folder::list(path).map(|names| Arc::new(Overlay::new(path, names)));
+    let (disk, anchor) = (view(&own.endpoint()?.data)?, view(&scree_endpoint::anchor_path(&own)?)?);
+    Ok(scree_stream::overrule(disk, anchor, Some(id))?.is_ok())
 }
 
 /// The endpoint's user could not open a file that root has made.

@@ -343,3 +343,18 @@ fn a_gateway_gets_again_what_it_had_in_hand_if_a_restored_receiver_may_have_disp
     std::thread::sleep(scree_api::LEASE);
     assert_eq!(next(&mesh), 2);
 }
+
+/// The lease ends with the read, so the helper would act beside a standby.
+#[test]
+fn a_helper_dies_with_a_program_that_exits_while_a_line_is_in_hand() {
+    let mesh = Mesh::running();
+    mesh.succeed("send", "open\n");
+    fs::write(mesh.path("act"), "read -r line; (sleep 10; echo acted >&2) > /dev/null & exit 0").unwrap();
+    // This returns only once the helper has closed its standard error too.
+    let words = mesh.fail(
+        &format!("read --at {} --marks --exec sh act", mesh.api("receiver")),
+        "",
+        "without printing the mark",
+    );
+    assert!(!words.contains("acted"), "{words}");
+}

@@ -243,7 +243,11 @@ async fn supervise(
             Err(anyhow::anyhow!("the program has not {deed} within `--time-limit`, and is killed"))
         }
     };
-    outcome.inspect_err(|_| _ = killpg(group, Signal::SIGKILL))
+    // Whatever it has started may still be at work on a line that goes to a standby now.
+    if outcome.is_err() || answers.owed() > 0 {
+        killpg(group, Signal::SIGKILL).ok();
+    }
+    outcome
 }
 
 /// Each confirmation takes a sync, so it is of the latest mark only.

@@ -8,8 +8,8 @@ use scree_node::Config;
 use scree_node::courier::{Courier, Direct};
 use tonic::Code;
 
-use super::{accept, init, leave_out, message, read, running, save, submit};
-use crate::mesh::{Mesh, PATIENCE, wait_until};
+use super::{STREAMS, accept, init, leave_out, message, read, running, save, submit};
+use crate::mesh::{Mesh, PATIENCE, advised_order, wait_until};
 
 #[test]
 fn a_stream_whose_folder_cannot_be_opened_holds_up_no_other_and_opens_once_it_can() {
@@ -68,7 +68,7 @@ fn a_stream_that_has_lost_its_anchor_stops_alone_and_is_reinstated_by_name() {
     }
     mesh.start("sender");
     wait_until("it stops", || mesh.status("sender")["streams"]["history"]["state"] == "stopped");
-    assert!(mesh.await_findings("sender", &["stopped"]).1.contains("`--stream history`"));
+    assert!(mesh.await_findings("sender", &["stopped"]).1.contains("--overrule --stream history`"));
     (2..5).for_each(|seq| {
         thread::sleep(std::time::Duration::from_millis(300));
         save(&mesh, "sender", "main", seq);
@@ -80,6 +80,71 @@ fn a_stream_that_has_lost_its_anchor_stops_alone_and_is_reinstated_by_name() {
     mesh.start("sender");
     save(&mesh, "sender", "history", 2);
     assert_eq!(read(&mesh, "receiver", "history").unwrap(), ["history 1", "history 2"]);
+}
+
+/// The stops of two streams can have the same id.
+#[test]
+fn the_order_that_a_streams_status_advises_overrules_no_other() {
+    let mut mesh = running();
+    let sites = ["sender", "receiver"];
+    sites
+        .into_iter()
+        .for_each(|site| drop(mesh.succeed(&format!("backup --config {site}/config.toml {site}/old"), "")));
+    STREAMS.into_iter().for_each(|(name, from, _)| drop(save(&mesh, from, name, 2)));
+    sites.into_iter().for_each(|site| mesh.kill(site));
+    for site in sites {
+        fs::remove_dir_all(mesh.path(&format!("{site}/data"))).unwrap();
+        fs::rename(mesh.path(&format!("{site}/old/data")), mesh.path(&format!("{site}/data"))).unwrap();
+        mesh.start(site);
+    }
+    let state = |mesh: &Mesh, name: &str| {
+        let status = mesh.run(&format!("status --json --stream {name} {}", mesh.at(&["sender"])), "").stdout;
+        serde_json::from_slice::<serde_json::Value>(&status).unwrap()["state"].clone()
+    };
+    wait_until("all have stopped", || STREAMS.iter().all(|(name, ..)| state(&mesh, name) == "stopped"));
+    let words = mesh.run(&format!("status --stream history {}", mesh.at(&["sender"])), "").stdout;
+    mesh.kill("sender");
+    let order = format!("{} --config sender/config.toml", advised_order(str::from_utf8(&words).unwrap()));
+    // A client's refusal names no stream.
+    mesh.fail(&order.replace(" --stream history", ""), "", "whether you mean that or main");
+    mesh.succeed(&order, "");
+    mesh.start("sender");
+    wait_until("one runs again", || STREAMS.iter().any(|(name, ..)| state(&mesh, name) == "running"));
+    assert_eq!(STREAMS.map(|(name, ..)| state(&mesh, name) == "running"), [false, true, false]);
+}
+
+fn damage_checkpoint(mesh: &mut Mesh, folder: &str) {
+    mesh.kill("receiver");
+    for copy in 0..2 {
+        fs::write(mesh.path(&format!("receiver/{folder}/checkpoint.{copy}")), [7; 300]).unwrap();
+    }
+}
+
+/// Another stream's folder may have the only copy of what its sender has pruned.
+#[test]
+fn the_remedy_for_a_damaged_folder_spares_those_of_the_other_streams() {
+    let (mut mesh, spared) = (running(), "the folders stream-* in it are other streams', and must stay");
+    damage_checkpoint(&mut mesh, "data/stream-history");
+    mesh.start("receiver");
+    assert!(mesh.await_findings("receiver", &["stream_not_open"]).1.contains("concerns only that folder"));
+    damage_checkpoint(&mut mesh, "data");
+    for command in ["check", "receiver"] {
+        mesh.fail(&format!("{command} --config receiver/config.toml"), "", spared);
+    }
+}
+
+/// See `journal/bugs/a-main-that-cannot-open-stops-its-site.md`.
+#[test]
+#[should_panic(expected = "main has taken the site down")]
+fn a_main_whose_folder_cannot_be_opened_holds_up_no_other_stream() {
+    let mut mesh = running();
+    damage_checkpoint(&mut mesh, "data");
+    mesh.spawn("receiver");
+    wait_until("it serves, or has ended", || {
+        assert!(mesh.process("receiver").try_wait().unwrap().is_none(), "main has taken the site down");
+        std::net::TcpStream::connect(mesh.api("receiver")).is_ok()
+    });
+    save(&mesh, "sender", "history", 2);
 }
 
 /// `main` is to keep as much as the whole disk holds, so none of it is left for another stream.
