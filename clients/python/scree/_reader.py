@@ -4,11 +4,12 @@ import threading
 import weakref
 from collections import deque
 from collections.abc import Callable, Sequence
-from typing import Self
+from datetime import datetime
+from typing import Literal, Self
 
 from . import _native
 from ._connection import Tls, connect, wait
-from .scree_pb2 import Heartbeat, Mark, Message, ReadRequest, ReadResponse
+from .scree_pb2 import Heartbeat, LocateRequest, LocateResponse, Mark, Message, ReadRequest, ReadResponse
 
 
 class Reader:
@@ -19,6 +20,10 @@ class Reader:
     `allow_behind` it reads what a restarted receiver has, without waiting until that has heard from the sender.
     A reader that confirms should give its `name`, so that it gets nothing while the receiver refuses that name.
     Reading confirms nothing.
+
+    In place of a position, `start` may be "oldest", "now", or a `datetime` with its zone, for the first message kept that
+    was accepted then or later. The constructor then waits until the receiver has said where that is. With a `name`, it
+    never begins beyond the first message that the name has not confirmed, and it can confirm under no other.
 
     A program that restarts gives an earlier run's `mark` as `after`, and goes on from there. `Refused` is raised if the
     stream lacks the last message that was read: it is another stream, or both of its disks were rolled back.
@@ -40,6 +45,7 @@ class Reader:
         from_position: int | None = None,
         *,
         after: Mark | None = None,
+        start: Literal["oldest", "now"] | datetime | None = None,
         # It gains an iterator that ends. It is off because a consumer follows the stream; turn it on for an export.
         # Nothing was measured. See journal/bugs/w9-false-end.md.
         stop_at_end: bool = False,
@@ -55,6 +61,9 @@ class Reader:
         tls: Tls | None = None,
         stream: str = "main",
     ):
+        if start is not None and (from_position is not None or after is not None):
+            raise ValueError("give either start, or from_position and after")
+        origin = None if start is None else _locate_request(start).SerializeToString()
         if from_position is None:
             from_position = 1 if after is None else after.position + 1
         self._start, self._after = from_position, after
@@ -67,13 +76,16 @@ class Reader:
             exclusive=exclusive,
         )
         self._native = _native.Reader(
-            connect(address, stream, tls), request.SerializeToString(), on_heartbeat is not None
+            connect(address, stream, tls), request.SerializeToString(), origin, on_heartbeat is not None
         )
         # Copies of the next messages. The library alone knows which are still to be yielded.
         self._decoded: deque[Message] = deque()
         self._heartbeats = _Heartbeats(self._native, on_heartbeat)
         # Not at exit, where it would pass for the end of the stream.
         weakref.finalize(self, self._native.close).atexit = False
+        if origin:
+            located = LocateResponse.FromString(wait(self._native.locate()))
+            self._start, self._after = located.from_position, located.after if located.HasField("after") else None
 
     def __iter__(self) -> Self:
         return self
@@ -137,6 +149,14 @@ class Reader:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _locate_request(start: str | datetime) -> LocateRequest:
+    if start in ("oldest", "now"):
+        return LocateRequest(start=LocateRequest.NOW if start == "now" else LocateRequest.OLDEST)
+    if isinstance(start, datetime) and start.utcoffset() is not None:
+        return LocateRequest(start=LocateRequest.TIME, unix_us=max(0, round(start.timestamp() * 1e6)))
+    raise ValueError('start must be "oldest", "now", or a datetime with its zone')
 
 
 class _Heartbeats:

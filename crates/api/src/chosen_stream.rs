@@ -1,8 +1,6 @@
 //! The stream that a client is for. An endpoint of 0.5.0 takes every request for one of `main`, so nothing that an
 //! endpoint says counts unless it repeats the name.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use tonic::{Code, Status};
 
 /// Begins the words of a `NOT_FOUND` that is about the stream, and not about a producer or a reader.
@@ -12,17 +10,11 @@ pub const NO_SUCH_STREAM: &str = "this site has no stream";
 pub(crate) struct ChosenStream {
     /// Empty for `main`.
     pub name: String,
-    is_known: AtomicBool,
 }
 
 impl ChosenStream {
     pub fn new(name: &str) -> ChosenStream {
-        ChosenStream { name: if name == "main" { "" } else { name }.to_owned(), is_known: false.into() }
-    }
-
-    /// Whether the endpoint has shown that it knows the stream.
-    pub fn is_known(&self) -> bool {
-        self.name.is_empty() || self.is_known.load(Ordering::Relaxed)
+        ChosenStream { name: if name == "main" { "" } else { name }.to_owned() }
     }
 
     pub fn check_echo(&self, echo: &str) -> Result<(), Status> {
@@ -31,7 +23,6 @@ impl ChosenStream {
                 format!("it does not answer for the stream {}, and may be of a version that has only main", self.name);
             return Err(Status::failed_precondition(words));
         }
-        self.is_known.store(true, Ordering::Relaxed);
         Ok(())
     }
 

@@ -93,7 +93,7 @@ impl Heartbeat {
     }
 }
 
-fn unix_us(time: SystemTime) -> u64 {
+pub(crate) fn unix_us(time: SystemTime) -> u64 {
     micros(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
 }
 

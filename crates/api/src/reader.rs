@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use futures_util::future::{BoxFuture, FutureExt, OptionFuture};
+use futures_util::future::{BoxFuture, FutureExt, OptionFuture, ready};
 use tokio::task::JoinSet;
 use tonic::{Code, Response, Status, Streaming};
 
@@ -13,7 +13,11 @@ use crate::lease::{Lease, generation_of, is_fenced};
 use crate::reader_client::ReaderClient;
 use crate::reply::{is_transient, root_cause};
 use crate::silence::{self, Silence};
-use crate::v1::{ConfirmRequest, DescribeResponse, Heartbeat, Message, PollRequest, ReadRequest, ReadResponse};
+use crate::v1::locate_request::Start::Oldest;
+use crate::v1::{
+    ConfirmRequest, DescribeResponse, Heartbeat, LocateRequest, LocateResponse, Message, PollRequest, ReadRequest,
+    ReadResponse,
+};
 use crate::{Channel, END_TRAILER, HEARTBEAT_MS, LEASE};
 
 /// A receiver that loses its whole site can forget a confirmation. A full disk would wait for the next, and the next
@@ -53,6 +57,15 @@ struct Feed {
     in_hand: Option<(u64, Instant)>,
     /// The lease ran out while the program had this position in hand, and no receiver has said since who holds it.
     lapsed_at: Option<u64>,
+    /// If it was not given a position.
+    origin: Option<Origin>,
+}
+
+struct Origin {
+    request: LocateRequest,
+    /// It outlasts a wait that is dropped, as one is at each heartbeat.
+    asking: Option<BoxFuture<'static, Result<LocateResponse, Status>>>,
+    answer: Option<LocateResponse>,
 }
 
 enum Call {
@@ -101,8 +114,26 @@ impl Reader {
             withheld: None,
             in_hand: None,
             lapsed_at: None,
+            origin: None,
         };
         Reader { feed, pulse: None, reminders: BTreeMap::new() }
+    }
+
+    /// Has a new reader begin at a [`Start`](crate::Start), in place of its request's position and mark. One with a name
+    /// never begins beyond the first message that the name has not confirmed, and it can confirm under no other.
+    pub fn starting(mut self, start: impl Into<LocateRequest>) -> Reader {
+        let ReadRequest { reader, allow_behind, done_through, after, .. } = &mut self.feed.request;
+        (*done_through, *after) = (Some(0), None);
+        let request = LocateRequest { reader: reader.clone(), allow_behind: *allow_behind, ..start.into() };
+        self.feed.origin = Some(Origin { request, asking: None, answer: None });
+        self
+    }
+
+    /// Fixes that start, and so what "now" is, or else the first wait for an event does. It waits out any outage, also
+    /// the sender's. `None` for a reader that was given a position.
+    pub async fn locate(&mut self) -> Result<Option<LocateResponse>, Status> {
+        self.feed.locate().await?;
+        Ok(self.feed.origin.as_ref().and_then(|it| it.answer.clone()))
     }
 
     /// Waits out any outage. `None` is the end that `stop_at_end` asks for. Nothing is lost if the future is dropped.
@@ -148,11 +179,11 @@ impl Reader {
 
     /// The first half of [`Reader::confirm`], for a program that reads on meanwhile.
     pub fn begin_confirm(&self, name: &str, position: u64) -> BoxFuture<'static, Result<Confirmed, Status>> {
-        confirm(self.feed.client.clone(), self.feed.confirmation(name, position), self.feed.request.exclusive).boxed()
+        self.feed.begin_confirm(self.feed.confirmation(name, position))
     }
 
     async fn send_confirmation(&mut self, request: ConfirmRequest) -> Result<(), Status> {
-        let confirmed = confirm(self.feed.client.clone(), request, self.feed.request.exclusive).await?;
+        let confirmed = self.feed.begin_confirm(request).await?;
         self.note_confirmed(confirmed);
         Ok(())
     }
@@ -232,12 +263,14 @@ impl Feed {
     async fn next(&mut self) -> Result<Option<Event>, Status> {
         self.check_for_lapse();
         loop {
+            self.locate().await?;
             // A call that has failed would pass for one that has ended.
             match self.receive().await.inspect_err(|_| (self.call, self.withheld) = (Call::None, None)) {
                 Err(status) if is_transient(&status) => {
                     self.lease = None;
                     pause(&status, &mut self.warned).await;
                 }
+                Err(status) if status.code() == Code::OutOfRange && self.follow_pruning().await? => {}
                 outcome => {
                     self.warned = None;
                     // A reader that cannot go on must not keep its standby waiting.
@@ -245,6 +278,36 @@ impl Feed {
                 }
             }
         }
+    }
+
+    async fn locate(&mut self) -> Result<(), Status> {
+        if let Some(Origin { request, asking, answer: answer @ None }) = &mut self.origin {
+            let outcome = asking.get_or_insert_with(|| locate_with(self.client.clone(), request.clone()).boxed()).await;
+            *asking = None;
+            let answer = answer.insert(outcome?);
+            if answer.is_held_back {
+                tracing::warn!("beginning at position {}, which this reader has yet to confirm", answer.from_position);
+            }
+            (self.request.from_position, self.request.after) = (answer.from_position, answer.after.clone());
+        }
+        Ok(())
+    }
+
+    /// Says whether it waits for the oldest message, and that has become another.
+    async fn follow_pruning(&mut self) -> Result<bool, Status> {
+        let (position, is_oldest) = (self.request.from_position, |it: &&mut Origin| it.request.start() == Oldest);
+        let Some(origin) = self.origin.as_mut().filter(is_oldest) else { return Ok(false) };
+        origin.answer.take_if(|it| it.from_position == position);
+        self.locate().await.map(|()| self.request.from_position > position)
+    }
+
+    fn begin_confirm(&self, request: ConfirmRequest) -> BoxFuture<'static, Result<Confirmed, Status>> {
+        if self.origin.is_some() && request.reader != self.request.reader {
+            let words =
+                "this reader may have begun beyond what that name has confirmed; give it the name from the start";
+            return ready(Err(Status::invalid_argument(words))).boxed();
+        }
+        confirm(self.client.clone(), request, self.request.exclusive).boxed()
     }
 
     /// The plant may have refused what the program did without a certain lease. A renewal does not rule that out, since
@@ -370,9 +433,23 @@ impl Feed {
 
 /// Where the stream begins and ends. Waits out any outage, also the sender's.
 pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, Status> {
-    let (mut client, mut warned) = (ReaderClient::new(channel.into()), None);
+    let client = ReaderClient::new(channel.into());
+    insist(|| async { client.clone().describe().await }).await
+}
+
+/// Where a [`Start`](crate::Start) is. Waits out any outage, also the sender's.
+pub async fn locate(channel: impl Into<Channel>, start: impl Into<LocateRequest>) -> Result<LocateResponse, Status> {
+    locate_with(ReaderClient::new(channel.into()), start.into()).await
+}
+
+async fn locate_with(client: ReaderClient, request: LocateRequest) -> Result<LocateResponse, Status> {
+    insist(|| async { client.clone().locate(request.clone()).await }).await
+}
+
+async fn insist<T, F: Future<Output = Result<Response<T>, Status>>>(call: impl Fn() -> F) -> Result<T, Status> {
+    let mut warned = None;
     loop {
-        match within(silence::WAIT_MIN, client.describe()).await {
+        match within(silence::WAIT_MIN, call()).await {
             Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
             outcome => return outcome,
         }

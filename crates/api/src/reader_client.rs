@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tonic::{Response, Result, Streaming};
+use tonic::{Code, Response, Result, Status, Streaming};
 
 use crate::Channel;
 use crate::chosen_stream::ChosenStream;
@@ -10,8 +10,8 @@ use crate::reply::{Screened, screened};
 use crate::silence::with_keepalives;
 use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{
-    ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, PollRequest, PollResponse, ReadRequest,
-    ReadResponse, ResetReaderRequest, ResetReaderResponse,
+    ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, LocateRequest, LocateResponse, PollRequest,
+    PollResponse, ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
 
 /// For single calls, which it does not repeat. It fills in each request's `stream`, and checks that of the response.
@@ -36,15 +36,26 @@ impl ReaderClient {
         self.stream.check_echo(&response.get_ref().stream).map(|()| response)
     }
 
+    pub(crate) async fn locate(&mut self, request: LocateRequest) -> Result<Response<LocateResponse>> {
+        let call = self.client.locate(LocateRequest { stream: self.stream.name.clone(), ..request });
+        let response = call.await.map_err(|status| match (status.code(), status.message()) {
+            (Code::Unimplemented, "") => Status::unimplemented(
+                "it begins only at positions, so it is of an earlier version, or the other endpoint",
+            ),
+            _ => status,
+        })?;
+        self.stream.check_echo(&response.get_ref().stream).map(|()| response)
+    }
+
     pub async fn reset_reader(&mut self, reader: String) -> Result<Response<ResetReaderResponse>> {
-        self.ensure_known().await?;
+        self.await_echo().await?;
         let response =
             self.client.reset_reader(ResetReaderRequest { reader, stream: self.stream.name.clone() }).await?;
         self.stream.check_echo(&response.get_ref().stream).map(|()| response)
     }
 
     pub(crate) async fn confirm(&mut self, request: ConfirmRequest) -> Result<Response<ConfirmResponse>> {
-        self.ensure_known().await?;
+        self.await_echo().await?;
         let response = self.client.confirm(ConfirmRequest { stream: self.stream.name.clone(), ..request }).await?;
         self.stream.check_echo(&response.get_ref().stream).map(|()| response)
     }
@@ -52,17 +63,17 @@ impl ReaderClient {
     /// The caller checks each response.
     pub(crate) async fn read(&mut self, request: ReadRequest) -> Result<Response<Streaming<ReadResponse>>> {
         // It could take `main`'s lease, or end without any response.
-        self.ensure_known().await?;
+        self.await_echo().await?;
         self.client.read(with_keepalives(ReadRequest { stream: self.stream.name.clone(), ..request })).await
     }
 
-    /// Before a call for which the echo would come too late.
-    async fn ensure_known(&mut self) -> Result<()> {
-        if self.stream.is_known() {
+    /// Before each call for which its own echo would come too late. An earlier version may have been started since the last.
+    async fn await_echo(&mut self) -> Result<()> {
+        if self.stream.name.is_empty() {
             return Ok(());
         }
         match self.poll(PollRequest::default()).await {
-            Err(refusal) if self.stream.is_named_in(&refusal) => self.stream.check_echo(&self.stream.name),
+            Err(refusal) if self.stream.is_named_in(&refusal) => Ok(()),
             outcome => outcome.map(drop),
         }
     }

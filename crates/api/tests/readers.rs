@@ -2,8 +2,8 @@
 
 use scree_api::v1::receiver_server::{Receiver, ReceiverServer};
 use scree_api::v1::{
-    ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, Message, PollRequest, PollResponse,
-    ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
+    ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, LocateRequest, LocateResponse, Message,
+    PollRequest, PollResponse, ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
 use scree_api::{Reader, connect};
 use tokio::sync::mpsc;
@@ -33,6 +33,10 @@ impl Receiver for Recorder {
 
     async fn poll(&self, _: Request<PollRequest>) -> Result<Response<PollResponse>> {
         Ok(Response::new(PollResponse::default()))
+    }
+
+    async fn locate(&self, _: Request<LocateRequest>) -> Result<Response<LocateResponse>> {
+        Err(Status::unimplemented(""))
     }
 
     async fn describe(&self, _: Request<DescribeRequest>) -> Result<Response<DescribeResponse>> {

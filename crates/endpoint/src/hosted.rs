@@ -83,8 +83,12 @@ impl Service {
         Service::Sending(submit::Service::new(driver.clone(), store.clone(), site.papers.intake.clone()))
     }
 
-    pub fn receiving(Stream { driver, store, .. }: &Stream<Receiving>, _: &Site) -> Service {
-        Service::Receiving(readers::Service::new(driver.clone(), store.clone()))
+    pub fn receiving(Stream { driver, store, lasting_disk }: &Stream<Receiving>, _: &Site) -> Service {
+        Service::Receiving(readers::Service::new(driver.clone(), store.clone(), lasting_disk.clone()))
+    }
+
+    pub fn readers(&self) -> Option<&readers::Service> {
+        if let Service::Receiving(service) = self { Some(service) } else { None }
     }
 
     pub fn report(&self) -> Report {

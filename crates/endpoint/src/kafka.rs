@@ -1,4 +1,4 @@
-//! Runs the Kafka front end behind a listener of its own, and lets it in at the API with each client's rights.
+//! Runs each stream's Kafka front end behind a listener of its own, and lets it in at the API with each client's rights.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -6,32 +6,48 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use scree_base::NodeId;
 use scree_kafka::{
     API_REQUEST_BYTES_MAX, Caller, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, SPARE_BYTES, Seat, Settings,
 };
-use scree_log::{Disk, Log};
-use scree_node::Config;
+use scree_node::{Config, KafkaConfig};
 use scree_stream::{Revision, Revisions};
 use tokio::io::DuplexStream;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot, watch};
 
-use super::access::{Access, Client, GuardedListener, Guests, Holder, Quota, Right, Rights, Threads};
+use super::access::{Access, Client, GuardedListener, Guests, Handles, Holder, Quota, Right, Rights, Threads};
 use super::driver::{Driver, Role};
 use super::service::{self, Budget};
+use crate::receiving::readers;
 use crate::site::peers::{Gossip, Peers};
+use crate::stream::{Site, Stream};
 
 /// So that one client's large batch, while it is decompressed, does not hold up all the others.
 const THREADS: usize = 2;
 
 pub struct Kafka {
-    listen: SocketAddr,
+    /// Empty for `main`.
+    stream: String,
     front_end: Arc<FrontEnd>,
     crowding: Crowding,
 }
 
 /// When a newcomer was last turned away.
 pub type Crowding = Arc<Mutex<Option<Instant>>>;
+
+/// What all of a site's front ends share.
+#[derive(Clone)]
+pub struct Gate {
+    pub listener: (Option<Arc<Access>>, Guests),
+    /// Once the API listens.
+    pub api: watch::Receiver<Option<mpsc::Sender<Client>>>,
+    pub budget: Arc<Budget>,
+}
+
+/// It is taken before the stream is opened, which cannot be undone.
+pub struct Port {
+    threads: Threads,
+    front_end: oneshot::Sender<Kafka>,
+}
 
 struct Endpoint<R> {
     driver: Arc<Driver<R>>,
@@ -50,37 +66,37 @@ struct Visitor {
 }
 
 impl Kafka {
-    /// `None` unless the config asks for it. `disk` is a lone end's anchor, or a member's data folder.
-    pub fn open(
-        config: &Config,
-        driver: Arc<Driver<impl Role>>,
-        peers: Option<Arc<Peers>>,
-        disk: Arc<dyn Disk>,
-        log: Log,
-    ) -> Result<Option<Kafka>> {
-        let (endpoint, host) = (config.endpoint()?, Arc::new(Endpoint { driver: driver.clone(), peers }));
+    /// `None` unless the stream's config asks for it. A site that receives the stream has its `readers`.
+    pub fn open(site: &Site, stream: &Stream<impl Role>, readers: Option<&readers::Service>) -> Result<Option<Kafka>> {
+        let (endpoint, driver, disk) = (site.config.endpoint()?, &stream.driver, stream.lasting_disk.clone());
         let Some(kafka) = &endpoint.kafka else { return Ok(None) };
+        let host = Arc::new(Endpoint { driver: driver.clone(), peers: site.peers.clone() });
         // A published growth leaves the config behind, and must not keep the stream from starting.
         if let Err(error) = kafka.check_members(host.seat().members) {
             tracing::error!("{error}; Kafka's clients are not served here while a missing one leads");
         }
+        let name = endpoint.stream.declaration.as_ref().map(|it| it.name.clone());
         let settings = Settings {
-            topic: kafka.topic.clone(),
+            topic: kafka.topic.clone().or(name.clone()).unwrap_or_else(KafkaConfig::usual_topic),
+            stream: name.clone().unwrap_or_default(),
             brokers: kafka.hosts_and_ports()?,
             allow_non_idempotent: kafka.allow_non_idempotent,
             readers: endpoint.stream.readers.iter().cloned().collect(),
         };
-        let front_end =
-            Arc::new(match config.node.end() {
-                NodeId::SENDER => FrontEnd::at_sender(settings, host, disk)
-                    .context("cannot read which Kafka producers have failed")?,
-                _ => FrontEnd::at_receiver(settings, host, disk, log)
-                    .context("cannot read the consumer groups' offsets")?,
-            });
+        let front_end = Arc::new(match readers {
+            None => {
+                FrontEnd::at_sender(settings, host, disk).context("cannot read which Kafka producers have failed")?
+            }
+            Some(service) => {
+                // Kafka's clients give a search by time only so long.
+                service.timeline().context("cannot start the index of times")?;
+                FrontEnd::at_receiver(settings, host, disk).context("cannot read the consumer groups' offsets")?
+            }
+        });
         if let Some(coordinator) = front_end.coordinator().cloned() {
             driver.inspect(|role, _| role.on_revision(Box::new(move || coordinator.wake())));
         }
-        Ok(Some(Kafka { listen: kafka.listen, front_end, crowding: Crowding::default() }))
+        Ok(Some(Kafka { stream: name.unwrap_or_default(), front_end, crowding: Crowding::default() }))
     }
 
     pub fn front_end(&self) -> Arc<FrontEnd> {
@@ -90,20 +106,34 @@ impl Kafka {
     pub fn crowding(&self) -> Crowding {
         self.crowding.clone()
     }
+}
 
-    pub fn start(
-        self,
-        listener: (Option<Arc<Access>>, Guests),
-        api: mpsc::Sender<Client>,
-        budget: Arc<Budget>,
-    ) -> Result<Threads> {
-        service::start(self.listen, ("Kafka clients", THREADS), listener, |listener| serve(listener, self, api, budget))
+impl Gate {
+    /// `None` unless the stream's config asks for it.
+    pub fn listen(&self, config: &Config) -> Result<Option<Port>> {
+        let Some(KafkaConfig { listen, .. }) = config.endpoint()?.kafka else { return Ok(None) };
+        let (Gate { listener, mut api, budget }, (front_end, opened)) = (self.clone(), oneshot::channel());
+        let threads = service::start(listen, ("Kafka clients", THREADS), listener, |listener| async move {
+            let api = api.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
+            if let Some((api, kafka)) = api.zip(opened.await.ok()) {
+                serve(listener, kafka, api, budget).await;
+            }
+        })?;
+        Ok(Some(Port { threads, front_end }))
+    }
+}
+
+impl Port {
+    /// For as long as the process runs.
+    pub fn serve(self, kafka: Kafka) -> Handles {
+        self.front_end.send(kafka).ok();
+        Box::leak(Box::new(self.threads)).handles()
     }
 }
 
 async fn serve(
     mut listener: GuardedListener,
-    Kafka { front_end, crowding, .. }: Kafka,
+    Kafka { stream, front_end, crowding }: Kafka,
     api: mpsc::Sender<Client>,
     budget: Arc<Budget>,
 ) {
@@ -111,7 +141,7 @@ async fn serve(
     let memory = Quota::new(MEMORY_BYTES_MAX);
     loop {
         let client = listener.next().await;
-        let (from, rights, holder) = (client.from, client.rights.clone(), client.holder.clone());
+        let (from, rights, holder) = (client.from, client.rights.clone().in_stream(&stream), client.holder.clone());
         let visitor = Arc::new(Visitor {
             from,
             rights,

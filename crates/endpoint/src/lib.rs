@@ -53,7 +53,7 @@ pub use self::folders::shown_stop::last_shown_stop;
 pub use self::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config, stream_file};
 use self::folders::{OpenLone, data, rehearsal, upgrade};
 use self::hosted::{Hosted, Open, Service};
-use self::kafka::Kafka;
+use self::kafka::{Gate, Kafka};
 use self::member::{Joining, Parts};
 pub use self::opener::LockFolders;
 use self::opener::Opener;
@@ -151,7 +151,7 @@ fn serve<R: Role>(
     };
     let main = Stream::<R>::start(&site, [disk, anchor], open_lone)?;
     let (service, driver, store) = (service(&main, &site), main.driver.clone(), main.store.clone());
-    let kafka = Kafka::open(config, driver.clone(), peers.clone(), main.lasting_disk.clone(), store.log().clone())?;
+    let kafka = Kafka::open(&site, &main, service.readers())?;
     let front_end = kafka.as_ref().map(Kafka::front_end);
 
     let in_session = driver.clone();
@@ -184,10 +184,13 @@ fn serve<R: Role>(
         ((access.clone(), Guests::of_api(node.end(), hosted.has_several())), (access.clone(), Guests::of_admin()));
     let first_contact = || member::await_first_contact(driver.clone());
     let operators = service::start(endpoint.admin, ("operators", 1), for_operators, |listener| {
-        let routes = admin.routes(reloader.clone(), front_end.as_ref().and_then(|it| it.coordinator().cloned()));
+        let routes = admin.routes(reloader.clone());
         first_contact().then(|()| for_admins(listener, routes))
     })?;
+    let ((entrance, api_entrance), budget) = (tokio::sync::watch::channel(None), Arc::<service::Budget>::default());
+    let gate = Gate { listener: for_clients.clone(), api: api_entrance, budget: budget.clone() };
     let opener = Opener {
+        gate: gate.clone(),
         site: config.clone(),
         hosted: hosted.clone(),
         lock_folders,
@@ -199,13 +202,12 @@ fn serve<R: Role>(
         operators: operators.first().clone(),
     };
     opener.start(planned)?;
-    let (mut entrance, for_kafka, budget) = (None, for_clients.clone(), Arc::<service::Budget>::default());
     let clients = service::start(endpoint.api, ("clients", R::CLIENT_THREADS), for_clients, |listener| {
-        entrance = Some(listener.admitted.clone());
-        service::grpc(listener, api, budget.clone())
+        entrance.send_replace(Some(listener.admitted.clone()));
+        service::grpc(listener, api, budget)
     })?;
-    let kafka_clients = kafka.zip(entrance).map(|(kafka, api)| kafka.start(for_kafka, api, budget)).transpose()?;
-    let serving = kafka_clients.iter().chain([&clients]).flat_map(|threads| threads.handles().0.to_vec());
+    let kafka_clients = gate.listen(config)?.zip(kafka).map(|(port, kafka)| port.serve(kafka));
+    let serving = kafka_clients.into_iter().chain([clients.handles()]).flat_map(|threads| threads.0.to_vec());
     let watching = watch.clone().run(mesh.handle(), Handles(serving.collect()));
     operators.first().spawn(first_contact().then(|()| watching));
     operators.first().spawn(leave_mesh_once_fenced(driver.clone(), hosted.clone(), mesh.handle()));

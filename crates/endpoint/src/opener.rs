@@ -17,7 +17,8 @@ use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
 use crate::folders::room::Floor;
-use crate::hosted::{Hosted, Open, Planned, Service};
+use crate::hosted::{Hosted, Open, Planned, Service, Slot};
+use crate::kafka::{Gate, Kafka};
 use crate::papers::Papers;
 use crate::site::exclusions::Exclusions;
 use crate::stream::{Site, Stream};
@@ -36,6 +37,7 @@ pub type LockFolders = Arc<dyn Fn(&Config) -> Result<[Arc<dyn Disk>; 2]> + Send 
 #[derive(Clone)]
 pub struct Opener {
     pub site: Config,
+    pub gate: Gate,
     pub hosted: Arc<Hosted>,
     pub lock_folders: LockFolders,
     pub papers: Papers,
@@ -60,13 +62,11 @@ impl Opener {
     }
 
     fn keep_trying(&self, stream: &Planned, untried: mpsc::Sender<()>) {
-        let (slot, mut untried, mut gap) = (&self.hosted.slots()[stream.slot], Some(untried), RETRY_GAP_MIN);
-        while let Err(error) = tracing::info_span!("stream", name = slot.name).in_scope(|| self.open(stream)) {
-            slot.note_obstacle(format!("{error:#}"));
-            untried.take();
-            thread::sleep(gap);
-            gap = RETRY_GAP_MAX.min(2 * gap);
-        }
+        let (slot, mut untried) = (&self.hosted.slots()[stream.slot], Some(untried));
+        insist(slot, || {
+            let _untried = untried.take();
+            tracing::info_span!("stream", name = slot.name).in_scope(|| self.open(stream))
+        });
     }
 
     fn open(&self, stream: &Planned) -> Result<()> {
@@ -90,17 +90,36 @@ impl Opener {
         let ([disk, anchor], own, mains) = (folders, config.endpoint()?, self.site.endpoint()?);
         let floor =
             Floor::new((&own.data, &own.stream), (&[mains.data.clone(), anchor_path(&self.site)?], &mains.stream))?;
+        let kafka_port = self.gate.listen(config)?;
         let stream = Stream::<R>::start(&site, [floor.guard(disk), anchor], open_lone)?;
         self.operators.spawn(review(floor, stream.driver.clone(), self.hosted.clone()));
         let (driver, log) = (stream.driver.clone(), stream.store.log().clone());
         let (exclusions, reloader) = (self.exclusions.clone(), self.reloader.clone());
-        let watch = Watch::new(papers.clone(), driver, exclusions, reloader, Default::default(), log, config)?;
-        let watching = watch.clone().run_for_stream(self.mesh_endpoint.clone(), Default::default());
+        let service = service(&stream, &site);
+        let kafka = insist(&self.hosted.slots()[*slot], || Kafka::open(&site, &stream, service.readers()));
+        let (front_end, crowding) = kafka.as_ref().map(|it| (it.front_end(), it.crowding())).unzip();
+        let watch =
+            Watch::new(papers.clone(), driver, exclusions, reloader, crowding.unwrap_or_default(), log, config)?;
+        let kafka_threads = kafka_port.zip(kafka).map(|(port, kafka)| port.serve(kafka)).unwrap_or_default();
+        let watching = watch.clone().run_for_stream(self.mesh_endpoint.clone(), kafka_threads);
         self.operators.spawn(watching.in_current_span());
         self.operators.spawn(watch.clone().follow_readers(stream.store.clone()));
-        let routes = admin::stream::routes(&stream, watch.clone(), papers.intake.clone(), None);
-        self.hosted.admit(*slot, Open { service: service(&stream, &site), watch, routes });
+        let routes = admin::stream::routes(&stream, watch.clone(), papers.intake.clone(), front_end);
+        self.hosted.admit(*slot, Open { service, watch, routes });
         Ok(())
+    }
+}
+
+/// Tries until it succeeds, and shows meanwhile what is in the way.
+fn insist<T>(slot: &Slot, mut attempt: impl FnMut() -> Result<T>) -> T {
+    let mut gap = RETRY_GAP_MIN;
+    loop {
+        match attempt() {
+            Ok(outcome) => return outcome,
+            Err(error) => slot.note_obstacle(format!("{error:#}")),
+        }
+        thread::sleep(gap);
+        gap = RETRY_GAP_MAX.min(2 * gap);
     }
 }
 

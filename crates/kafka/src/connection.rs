@@ -4,12 +4,11 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use kafka_protocol::ResponseError;
+use scree_api::Channel;
 use tokio::time::{Instant, sleep};
-use tonic::transport::Channel;
 
 use crate::groups::ticket::Overdue;
 use crate::limits::{REQUEST_WAIT_MAX, RETRY_GAP};
-use crate::timeline::Timeline;
 use crate::{Caller, FrontEnd, Refusal, Side};
 
 pub struct Connection {
@@ -24,12 +23,12 @@ pub struct Connection {
 
 impl Connection {
     /// Whether this client may read that partition here.
-    pub fn check_readable(&self, topic: &str, partition: i32) -> Result<&Arc<Timeline>, Refusal> {
+    pub fn check_readable(&self, topic: &str, partition: i32) -> Result<(), Refusal> {
         self.front_end.check_partition(topic, partition)?;
         let reason = match &self.front_end.side {
             Side::Sender(..) => "this is the sender; consume at the receiver",
-            _ if !self.caller.may_read() => "the certificate lacks scree:read",
-            Side::Receiver(_, timeline) => return Ok(timeline),
+            _ if !self.caller.may_read() => "the certificate lacks the right to read this stream",
+            Side::Receiver(_) => return Ok(()),
         };
         Err(Refusal::new(ResponseError::TopicAuthorizationFailed, reason))
     }

@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use scree_api::v1::ReadRequest;
-use scree_api::{Event, HEARTBEAT_MS, Reader};
+use scree_api::{Channel, Event, HEARTBEAT_MS, Reader};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use tonic::Status;
-use tonic::transport::Channel;
 
 use crate::{Refusal, Room, records};
 

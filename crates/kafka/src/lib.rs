@@ -1,8 +1,8 @@
-//! Serves the stream to Kafka's clients, as one topic with one partition. A record's offset is its position less one.
+//! Serves one stream to Kafka's clients, as one topic with one partition. A record's offset is its position less one.
 //!
 //! It runs in an endpoint's process, and is a client of that endpoint's gRPC API. Each Kafka connection has a gRPC
-//! connection of its own, in memory and with the same rights. Its own state is the consumer groups, the producers that
-//! have failed, and an index of times.
+//! connection of its own, in memory and with the same rights. Its own state is the consumer groups, and the producers
+//! that have failed.
 #![forbid(unsafe_code)]
 
 mod brokers;
@@ -28,14 +28,13 @@ mod replica;
 pub mod request;
 mod serving;
 mod shelf;
-mod timeline;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
-use scree_log::{Disk, Log};
+use scree_log::Disk;
 
 use self::brokers::Brokers;
 use self::fences::Fences;
@@ -44,9 +43,10 @@ pub use self::host::{Caller, Extent, Host, Room, Seat};
 pub use self::limits::{API_REQUEST_BYTES_MAX, MEMORY_BYTES_MAX, SPARE_BYTES};
 use self::outages::Outages;
 pub use self::refusal::Refusal;
-use self::timeline::Timeline;
 
 pub struct Settings {
+    /// Empty for `main`.
+    pub stream: String,
     pub topic: String,
     /// The host and port at which clients reach each member of this end, by seat.
     pub brokers: Vec<(String, u16)>,
@@ -64,7 +64,7 @@ pub struct FrontEnd {
 
 enum Side {
     Sender(Arc<Fences>, Outages),
-    Receiver(Arc<Coordinator>, Arc<Timeline>),
+    Receiver(Arc<Coordinator>),
 }
 
 impl FrontEnd {
@@ -74,9 +74,9 @@ impl FrontEnd {
         Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side })
     }
 
-    /// Keeps the consumer groups' offsets on `disk`, and an index of the log's times.
-    pub fn at_receiver(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>, log: Log) -> io::Result<FrontEnd> {
-        let side = Side::Receiver(Coordinator::open(host.clone(), disk.clone())?.into(), Timeline::start(log, disk)?);
+    /// Keeps the consumer groups' offsets on `disk`.
+    pub fn at_receiver(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<FrontEnd> {
+        let side = Side::Receiver(Coordinator::open(host.clone(), disk)?.into());
         Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side })
     }
 
@@ -85,7 +85,7 @@ impl FrontEnd {
         let announce = self.brokers.announce(&*self.host);
         match &self.side {
             Side::Sender(fences, outages) => tokio::join!(announce, fences.clone().run(), outages.run(&self)).0,
-            Side::Receiver(coordinator, _) => tokio::join!(announce, coordinator.clone().run()).0,
+            Side::Receiver(coordinator) => tokio::join!(announce, coordinator.clone().run()).0,
         }
     }
 
@@ -93,12 +93,12 @@ impl FrontEnd {
         match &self.side {
             _ if self.brokers.handle_gossip(message) => {}
             Side::Sender(fences, _) => fences.handle_gossip(message),
-            Side::Receiver(coordinator, _) => coordinator.handle_gossip(message),
+            Side::Receiver(coordinator) => coordinator.handle_gossip(message),
         }
     }
 
     pub fn coordinator(&self) -> Option<&Arc<Coordinator>> {
-        let Side::Receiver(coordinator, _) = &self.side else { return None };
+        let Side::Receiver(coordinator) = &self.side else { return None };
         Some(coordinator)
     }
 

@@ -1,26 +1,20 @@
 //! ListOffsets: where the stream begins and ends, and where it was at some time.
 
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use scree_api::v1::ReadRequest;
-use scree_api::{Reader, describe};
-use scree_log::Span;
-use tokio::task::{JoinSet, spawn_blocking};
+use scree_api::{Channel, Start, describe, locate};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
-use tonic::Code;
-use tonic::transport::Channel;
 
 use crate::Refusal;
 use crate::connection::Connection;
 use crate::cursor::unreadable;
 use crate::groups::End;
 use crate::limits::RETRY_WAIT_MAX;
-use crate::timeline::Timeline;
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -52,7 +46,7 @@ impl Connection {
                     (Err(refusal), _) => Err(refusal),
                     (_, EARLIEST) => self.find_end(End::Earliest, client, deadline).await,
                     (_, LATEST) => self.find_end(End::Latest, client, deadline).await,
-                    (Ok(timeline), unix_ms @ 0..) => self.find_time(timeline, unix_ms, search, deadline).await,
+                    (_, unix_ms @ 0..) => self.find_time(unix_ms, search, deadline).await,
                     _ => Err(ResponseError::UnsupportedVersion.into()),
                 };
                 answers.partitions.push(match found {
@@ -82,13 +76,12 @@ impl Connection {
     /// Also gives the record's time.
     async fn find_time(
         &self,
-        timeline: &Arc<Timeline>,
         unix_ms: i64,
         kept: &mut Option<Search>,
         deadline: Instant,
     ) -> Result<(i64, i64), Refusal> {
         let earlier = kept.take().filter(|it| it.unix_ms == unix_ms && it.asked_at.elapsed() < RETRY_WAIT_MAX);
-        let start = || JoinSet::from_iter([search(self.api.clone(), timeline.clone(), unix_ms)]);
+        let start = || JoinSet::from_iter([search(self.api.clone(), unix_ms)]);
         let mut task = earlier.map_or_else(start, |it| it.task);
         match timeout_at(deadline, task.join_next()).await {
             Ok(Some(Ok(found))) => found,
@@ -105,35 +98,11 @@ async fn kept_offsets(api: &Channel) -> Result<Range<u64>, Refusal> {
     Ok(described.first_position - 1..described.end_position)
 }
 
-/// The first record that was accepted at that time or later. Lost ones are passed over if an earlier time follows them.
-async fn search(api: Channel, timeline: Arc<Timeline>, unix_ms: i64) -> Result<(i64, i64), Refusal> {
-    let (kept, unix_us, own) = (kept_offsets(&api).await?, (unix_ms as u64).saturating_mul(1000), timeline.clone());
-    let earlier = spawn_blocking(move || own.before(unix_us)).await.map_err(|_| not_yet())?;
-    let mut unread = earlier.gaps_in(Span::new(kept.start + 1, kept.end));
-    let mut loss = None;
-    'spans: while let Some(Span { first: mut position, last }) = unread.at_or_after(0) {
-        let mut reader = Reader::new(api.clone(), ReadRequest { from_position: position, ..ReadRequest::default() });
-        while position <= last {
-            let messages = match reader.next_batch().await {
-                Ok(messages) => messages.ok_or_else(not_yet)?,
-                Err(status) if matches!(status.code(), Code::OutOfRange | Code::DataLoss) => {
-                    let next = timeline.next_held(position).filter(|&next| next > position).ok_or_else(not_yet)?;
-                    loss = (status.code() == Code::DataLoss).then(|| (next, unreadable(status.message())));
-                    unread.remove(Span::new(1, next - 1));
-                    continue 'spans;
-                }
-                Err(status) => return Err(unreadable(status.message())),
-            };
-            let mut times = messages.iter().map(|it| (it.position, it.accepted_unix_us.unwrap_or(0)));
-            if let Some((found, accepted)) = times.find(|&(_, accepted)| accepted >= unix_us) {
-                let doubt = loss.filter(|&(next, _)| next == found);
-                return doubt.map_or(Ok((found as i64 - 1, (accepted / 1000) as i64)), |(_, refusal)| Err(refusal));
-            }
-            position += messages.len() as u64;
-        }
-        unread.remove(Span::new(1, last));
-    }
-    Ok((NONE, NONE))
+async fn search(api: Channel, unix_ms: i64) -> Result<(i64, i64), Refusal> {
+    let start = Start::Time(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms as u64));
+    let found = locate(api, start).await.map_err(|status| unreadable(status.message()))?;
+    let accepted = found.accepted_unix_us;
+    Ok(accepted.map_or((NONE, NONE), |unix_us| (found.from_position as i64 - 1, (unix_us / 1000) as i64)))
 }
 
 /// At LEADER_NOT_AVAILABLE, librdkafka asks again but hands its program the first answer's -1, which means "the end".

@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kafka_protocol::ResponseError;
+use scree_api::Channel;
 use scree_api::v1::refusal::Reason;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{self, Bookmark, Placement, SubmitRequest, SubmitResponse};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::transport::Channel;
 use tonic::{Code, Status, Streaming};
 
 use crate::connection::Connection;
@@ -44,6 +44,7 @@ struct Job {
 
 struct Submitter {
     client: SenderClient<Channel>,
+    stream: String,
     host: Arc<dyn Host>,
     name: String,
     queue: mpsc::UnboundedReceiver<Job>,
@@ -74,7 +75,10 @@ impl Pipeline {
     pub fn start(connection: &Connection, name: String) -> Pipeline {
         let (client, host) = (SenderClient::new(connection.api.clone()), connection.front_end.host.clone());
         let ((sender, queue), jobs, obstacle) = (mpsc::unbounded_channel(), VecDeque::new(), String::new());
-        tokio::spawn(Submitter { client, host, name: name.clone(), queue, jobs, done_through: None, obstacle }.run());
+        let stream = connection.front_end.settings.stream.clone();
+        tokio::spawn(
+            Submitter { client, stream, host, name: name.clone(), queue, jobs, done_through: None, obstacle }.run(),
+        );
         Pipeline { name, next_sequence: None, queue: sender }
     }
 
@@ -173,7 +177,8 @@ impl Submitter {
     /// Makes a call that goes on after `seq`, and waits for the counts.
     async fn begin(&mut self, seq: u64, positions_from: u64) -> Result<Call, Interruption> {
         let ((requests, outgoing), after) = (mpsc::channel(1), Some(Bookmark { seq, ..Bookmark::default() }));
-        let first = SubmitRequest { producer: self.name.clone(), after, positions_from, ..SubmitRequest::default() };
+        let (producer, stream) = (self.name.clone(), self.stream.clone());
+        let first = SubmitRequest { producer, after, positions_from, stream, ..SubmitRequest::default() };
         requests.try_send(first).expect("a new channel has room");
         let mut answers = self.client.submit(ReceiverStream::new(outgoing)).await?.into_inner();
         let SubmitResponse { accepted_through, refusal, .. } = answers.message().await?.ok_or_else(ended)?;

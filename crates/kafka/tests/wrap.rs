@@ -22,7 +22,7 @@ async fn batches_and_their_retries_keep_their_offsets_across_each_wrap() {
     for start in [WRAP - 5, WRAP - 3, 3 * WRAP - 4] {
         let mock = Mock(Arc::new(Mutex::new(start)));
         let (topic, brokers, readers) = ("t".to_owned(), Vec::new(), Default::default());
-        let settings = Settings { topic, brokers, allow_non_idempotent: false, readers };
+        let settings = Settings { stream: String::new(), topic, brokers, allow_non_idempotent: false, readers };
         let (mut client, socket) = duplex(1 << 16);
         let front_end = FrontEnd::at_sender(settings, Arc::new(mock.clone()), Arc::new(scree_log::SimDisk::default()));
         tokio::spawn(Arc::new(front_end.unwrap()).serve(socket, Arc::new(mock.clone())));

@@ -182,9 +182,10 @@ impl Config {
     }
 
     fn check_addresses(&self) -> Result<()> {
+        let kafka = self.endpoint.iter().flat_map(EndpointConfig::kafka_sections).collect_vec();
         let services = self.endpoint.iter().flat_map(|endpoint| [("api", endpoint.api), ("admin", endpoint.admin)]);
         let group = self.endpoint.iter().filter_map(|endpoint| Some(("group_listen", endpoint.group_listen?)));
-        let kafka = self.endpoint.iter().filter_map(|it| Some(("[endpoint.kafka]", it.kafka.as_ref()?.listen)));
+        let kafka = kafka.iter().map(|(section, kafka)| (section.as_str(), kafka.listen));
         let own = [("listen", self.listen)].into_iter().chain(services).chain(group).chain(kafka);
         for (name, address) in own.clone() {
             ensure!(address.port() != 0, "`{name}` has port 0, so nobody would know where to call");
@@ -199,9 +200,19 @@ impl Config {
 }
 
 impl EndpointConfig {
+    /// Of all streams, each with its heading.
+    pub fn kafka_sections(&self) -> impl Iterator<Item = (String, &KafkaConfig)> {
+        let mains = self.kafka.iter().map(|kafka| ("[endpoint.kafka]".to_owned(), kafka));
+        let others = self.streams.iter();
+        mains.chain(
+            others.filter_map(|(name, it)| Some((format!("[endpoint.streams.{name}.kafka]"), it.kafka.as_ref()?))),
+        )
+    }
+
     /// Without TLS, whoever reaches an address may do anything.
     pub fn check_exposure(&self) -> Result<()> {
-        let mut addresses = [self.api, self.admin].into_iter().chain(self.kafka.as_ref().map(|kafka| kafka.listen));
+        let mut addresses =
+            [self.api, self.admin].into_iter().chain(self.kafka_sections().map(|(_, kafka)| kafka.listen));
         match addresses.find(|address| !address.ip().to_canonical().is_loopback()) {
             Some(open) if self.tls.is_none() => bail!("{open} is not a loopback address, so it needs [endpoint.tls]"),
             _ => Ok(()),
@@ -215,7 +226,7 @@ impl EndpointConfig {
             Declaration::check_name(name)?;
             check_stream(&own.stream).with_context(|| format!("in [endpoint.streams.{name}.stream]"))?;
         }
-        self.kafka.iter().try_for_each(KafkaConfig::check).context("in [endpoint.kafka]")
+        self.kafka_sections().try_for_each(|(section, kafka)| kafka.check().context(format!("in {section}")))
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {

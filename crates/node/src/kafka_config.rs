@@ -1,4 +1,4 @@
-//! `[endpoint.kafka]`
+//! `[endpoint.kafka]`, and `[endpoint.streams.NAME.kafka]`
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -16,8 +16,8 @@ pub struct KafkaConfig {
     /// `HOST:PORT` at which clients reach each member of this end, in the members' order. By default it is `listen`.
     #[serde(default)]
     pub brokers: Vec<String>,
-    #[serde(default = "KafkaConfig::usual_topic")]
-    pub topic: String,
+    /// By default it is `scree` for `main`, and the name of any other stream.
+    pub topic: Option<String>,
     // It gains clients that cannot be idempotent. It is off because their retries duplicate and reorder records. Turn it
     // on where that does no harm, as for logs. See journal/kafka.md.
     #[serde(default)]
@@ -26,7 +26,7 @@ pub struct KafkaConfig {
 
 impl KafkaConfig {
     pub fn new(listen: SocketAddr, brokers: Vec<String>) -> KafkaConfig {
-        KafkaConfig { listen, brokers, topic: KafkaConfig::usual_topic(), allow_non_idempotent: false }
+        KafkaConfig { listen, brokers, topic: None, allow_non_idempotent: false }
     }
 
     pub fn usual_topic() -> String {
@@ -49,8 +49,11 @@ impl KafkaConfig {
     }
 
     pub(crate) fn check(&self) -> Result<()> {
-        let is_legal = (1..=TOPIC_BYTES_MAX).contains(&self.topic.len()) && self.topic.chars().all(is_of_name);
-        ensure!(is_legal, "a topic's name is up to {TOPIC_BYTES_MAX} letters, digits, dots, hyphens and underscores");
+        let is_legal = |topic: &String| (1..=TOPIC_BYTES_MAX).contains(&topic.len()) && topic.chars().all(is_of_name);
+        ensure!(
+            self.topic.iter().all(is_legal),
+            "a topic's name is up to {TOPIC_BYTES_MAX} letters, digits, dots, hyphens and underscores"
+        );
         self.hosts_and_ports().map(drop)
     }
 }

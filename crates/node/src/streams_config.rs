@@ -7,7 +7,7 @@ use scree_base::{Lane, NodeId, PublicKey, Signed, Verified, decode, encode};
 use scree_stream::{Declaration, Digest};
 use serde::{Deserialize, Serialize};
 
-use crate::{input, layout};
+use crate::{KafkaConfig, input, layout};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -40,6 +40,8 @@ pub struct StreamConfig {
     /// As `[endpoint.stream]` is for `main`.
     #[serde(default)]
     pub stream: scree_stream::Settings,
+    /// As `[endpoint.kafka]` is for `main`.
+    pub kafka: Option<KafkaConfig>,
 }
 
 /// What both sites have in `NAME.stream`.
@@ -60,7 +62,14 @@ impl From<Class> for Lane {
 impl StreamConfig {
     /// With the usual files.
     pub fn new(name: &str, class: Class, stream: scree_stream::Settings) -> StreamConfig {
-        StreamConfig { declaration: layout::declaration(name).into(), data: None, anchor: None, class, stream }
+        StreamConfig {
+            declaration: layout::declaration(name).into(),
+            data: None,
+            anchor: None,
+            class,
+            stream,
+            kafka: None,
+        }
     }
 
     pub fn read_file(&self, name: &str, root: &PublicKey) -> Result<StreamFile> {

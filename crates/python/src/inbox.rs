@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use prost::Message as _;
-use scree_api::v1::{Message, ReadResponse};
+use scree_api::v1::{LocateResponse, Message, ReadResponse};
 use scree_api::{Event, Reader};
 use tokio::sync::{mpsc, oneshot, watch};
 use tonic::Status;
@@ -32,6 +32,7 @@ pub struct Inbox {
 pub enum Command {
     /// Fills the inbox.
     Read,
+    Locate(oneshot::Sender<Result<Option<LocateResponse>, Status>>),
     Confirm {
         name: String,
         position: u64,
@@ -81,6 +82,7 @@ pub async fn serve(mut reader: Reader, inbox: watch::Sender<Inbox>, mut commands
                 match command {
                     None => return,
                     Some(Command::Read) => is_reading = true,
+                    Some(Command::Locate(outcome)) => _ = outcome.send(reader.locate().await),
                     Some(Command::Confirm { name, position, outcome }) => {
                         let confirmation = reader.begin_confirm(&name, position);
                         confirmations.push(async { (confirmation.await, outcome) });

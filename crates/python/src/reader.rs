@@ -6,8 +6,9 @@ use prost::Message as _;
 use pyo3::exceptions::{PyKeyError, PyStopIteration};
 use pyo3::prelude::*;
 use scree_api::Pulse;
-use scree_api::v1::ReadRequest;
+use scree_api::v1::{LocateRequest, ReadRequest};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
+use tonic::Status;
 
 use crate::connection::Connection;
 use crate::errors::{Error, malformed, of_status};
@@ -36,10 +37,12 @@ struct Links {
 #[pymethods]
 impl Reader {
     #[new]
-    fn new(connection: &Connection, request: &[u8], wants_heartbeats: bool) -> PyResult<Reader> {
+    fn new(connection: &Connection, request: &[u8], start: Option<&[u8]>, wants_heartbeats: bool) -> PyResult<Reader> {
         let (worker, channel) = connection.parts()?;
         let runtime = worker.runtime()?;
         let reader = scree_api::Reader::new(channel, ReadRequest::decode(request).map_err(malformed)?);
+        let start = start.map(LocateRequest::decode).transpose().map_err(malformed)?;
+        let reader = start.into_iter().fold(reader, scree_api::Reader::starting);
         let pulse = wants_heartbeats.then(|| {
             let _context = runtime.enter();
             Arc::new(Mutex::new(reader.pulse()))
@@ -47,6 +50,11 @@ impl Reader {
         let (inbox, (commands, received)) = (watch::Sender::new(Inbox::default()), mpsc::unbounded_channel());
         runtime.spawn(serve(reader, inbox.clone(), received));
         Ok(Reader(Local::new(Running { worker, inbox, links: Some(Links { commands, pulse }).into() })))
+    }
+
+    /// Gives a `LocateResponse`, for a reader that has a `start`.
+    fn locate(&self) -> PyResult<Pending> {
+        self.0.get()?.order(Command::Locate, |answer| answer.unwrap_or_default().encode_to_vec())
     }
 
     /// A `ReadResponse` with the messages that are due next, if any have come. Each stays until it is deleted.
@@ -100,14 +108,7 @@ impl Reader {
     }
 
     fn confirm(&self, name: String, position: u64) -> PyResult<Pending> {
-        let running @ Running { worker, .. } = self.0.get()?;
-        let (outcome, answer) = oneshot::channel();
-        running.links()?.commands.send(Command::Confirm { name, position, outcome }).ok();
-        Ok(Pending::new(&worker.condition, async {
-            // Without an answer, the worker has stopped, and that tells why.
-            let Ok(confirmed) = answer.await else { return std::future::pending().await };
-            confirmed.map(|()| Vec::new()).map_err(of_status)
-        }))
+        self.0.get()?.order(|outcome| Command::Confirm { name, position, outcome }, |()| Vec::new())
     }
 
     /// Its age is as of the poll that gives it.
@@ -146,6 +147,20 @@ impl Reader {
 }
 
 impl Running {
+    fn order<T: Send + 'static>(
+        &self,
+        command: impl FnOnce(oneshot::Sender<Result<T, Status>>) -> Command,
+        encode: fn(T) -> Vec<u8>,
+    ) -> PyResult<Pending> {
+        let (outcome, answer) = oneshot::channel();
+        self.links()?.commands.send(command(outcome)).ok();
+        Ok(Pending::new(&self.worker.condition, async move {
+            // Without an answer, the worker has stopped, and that tells why.
+            let Ok(outcome) = answer.await else { return std::future::pending().await };
+            outcome.map(encode).map_err(of_status)
+        }))
+    }
+
     /// Fails once the worker has stopped.
     fn links(&self) -> PyResult<Links> {
         let links = self.links.lock().unwrap().clone();

@@ -256,6 +256,11 @@ impl Reader {
         }
     }
 
+    /// Of the message at `position`, if the log has what it takes. It moves the reader.
+    pub fn mark(&mut self, horizon: &Horizon, position: u64) -> Result<Option<Seen>, ReadError> {
+        Ok(self.digest_at(horizon, position)?.map(|digest| Seen { position, digest }))
+    }
+
     fn read_if_allowed(&mut self, horizon: &Horizon, bytes_max: usize) -> Result<Vec<Message>, ReadError> {
         let start = self.position();
         if !self.may_read(horizon, start)? {

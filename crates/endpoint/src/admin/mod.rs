@@ -22,7 +22,6 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use scree_base::{Labels, NodeId};
-use scree_kafka::Coordinator;
 use scree_mesh::{Evidence, Exclusion, Survey};
 use scree_node::publisher::Publisher;
 use serde::Serialize;
@@ -103,7 +102,7 @@ impl<R: Role> Admin<R> {
         Admin { watch, hosted, driver, exclusions, papers, places: Mutex::default() }
     }
 
-    pub fn routes(self, reloader: scree_node::reload::Handle, coordinator: Option<Arc<Coordinator>>) -> Router {
+    pub fn routes(self, reloader: scree_node::reload::Handle) -> Router {
         let (hosted, mains) = (self.hosted.clone(), self.hosted.main().routes.clone());
         let front = if self.papers.charter().node.end() == NodeId::SENDER || hosted.has_several() {
             page::routes().merge(intake::routes(move |is_closed| hosted.set_intakes_closed(is_closed)))
@@ -133,8 +132,7 @@ impl<R: Role> Admin<R> {
             .merge(group::routes(self.driver.clone(), self.watch.clone()))
             .with_state(Arc::new(self));
         let routes = routes.merge(streams).fallback_service(mains.fallback(not_found));
-        pace::limit(routes.merge(membership::routes(publisher)).merge(offsets::routes(coordinator)))
-            .route("/leaderz", leads)
+        pace::limit(routes.merge(membership::routes(publisher))).route("/leaderz", leads)
     }
 
     async fn status(State(admin): State<Arc<Self>>, query: RawQuery) -> Json<Status> {

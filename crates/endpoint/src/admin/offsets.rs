@@ -26,7 +26,8 @@ pub fn routes(groups: Groups) -> Router {
 }
 
 async fn obey(State(groups): State<Groups>, order: Option<Order>) -> Result<Json<Vec<String>>, Failure> {
-    let groups = groups.ok_or((StatusCode::NOT_FOUND, "this is no receiver with [endpoint.kafka]\n".to_owned()))?;
+    let groups = groups
+        .ok_or((StatusCode::NOT_FOUND, "this is no receiver with [endpoint.kafka] for that stream\n".to_owned()))?;
     if let Some(order) = order {
         groups.obey(order).await.map_err(conflict)?;
     }

@@ -11,7 +11,7 @@ use scree_kafka::FrontEnd;
 use tonic::codegen::Service;
 
 use super::salvage::Entrance;
-use super::{files, intake};
+use super::{files, intake, offsets};
 use crate::driver::Role;
 use crate::hosted::Hosted;
 use crate::intake_switch::IntakeSwitch;
@@ -24,12 +24,14 @@ pub fn routes<R: Role>(
     switch: Arc<IntakeSwitch>,
     kafka: Option<Arc<FrontEnd>>,
 ) -> Router {
+    let groups = kafka.as_ref().and_then(|it| it.coordinator().cloned());
     let salvage = Entrance { driver: driver.clone(), store: store.clone(), intake: switch.clone(), kafka };
     let (asked, ordered) = (watch.clone(), driver.clone());
     let routes = Router::new()
         .route("/status", get(async move |query| Json(asked.look(look_of(query)).await)))
         .route("/history", get(async move || Json(watch.history())))
         .merge(files::routes(store.clone(), driver.clone()))
+        .merge(offsets::routes(groups))
         .merge(salvage.routes());
     match driver.inspect(|role, _| role.gauge().is_some()) {
         true => routes.merge(intake::routes(move |is_closed| switch.set_closed(is_closed, &ordered))),

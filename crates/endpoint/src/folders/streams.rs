@@ -24,7 +24,8 @@ pub fn stream_config(config: &Config, name: &str) -> Result<Config> {
     let (data, anchor) = (own.data.clone().unwrap_or(data), own.anchor.clone().unwrap_or(anchor));
     ensure!(data != anchor, "`anchor` and `data` are the same folder, and the first must outlast the second");
     let (stream, streams) = (Settings { declaration, ..own.stream.clone() }, BTreeMap::new());
-    let endpoint = EndpointConfig { data, anchor: Some(anchor), stream, streams, kafka: None, ..site.clone() };
+    let endpoint =
+        EndpointConfig { data, anchor: Some(anchor), stream, streams, kafka: own.kafka.clone(), ..site.clone() };
     Ok(Config { endpoint: Some(endpoint), ..config.clone() })
 }
 

@@ -7,8 +7,8 @@ use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use scree_api::END_TRAILER;
 use scree_api::v1::receiver_server;
 use scree_api::v1::{
-    self, ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, PollRequest, PollResponse, ReadRequest,
-    ReadResponse, ResetReaderRequest, ResetReaderResponse,
+    self, ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, LocateRequest, LocateResponse,
+    PollRequest, PollResponse, ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
 use scree_stream::{FencingToken, Message, Seen, ShortDigest};
 use tokio_stream::wrappers::ReceiverStream;
@@ -18,6 +18,7 @@ use tonic::{Request, Response, Status};
 use super::{attributes, caller, in_stream, keep_alive, rights, wants_keepalives};
 use crate::hosted::Hosted;
 use crate::receiving::liveness::Heartbeat;
+use crate::receiving::locate::{Location, Start, locate};
 use crate::receiving::read::{self, Event};
 use crate::receiving::readers::Confirmation;
 
@@ -82,6 +83,25 @@ impl receiver_server::Receiver for Api {
         let (rights, DescribeRequest { stream }) = (rights(&request, &request.get_ref().stream), request.into_inner());
         let (first_position, end_position) = self.0.receiving(&stream)?.kept_positions(&rights).await?.into_inner();
         Ok(Response::new(DescribeResponse { first_position, end_position, stream }))
+    }
+
+    async fn locate(&self, request: Request<LocateRequest>) -> Result<Response<LocateResponse>, Status> {
+        let LocateRequest { unix_us, ref reader, allow_behind, ref stream, .. } = *request.get_ref();
+        let start = match request.get_ref().start() {
+            v1::locate_request::Start::Oldest => Start::Oldest,
+            v1::locate_request::Start::Now => Start::Now,
+            v1::locate_request::Start::Time => Start::Time { unix_us },
+            v1::locate_request::Start::Unspecified => return Err(Status::invalid_argument("`start` is not set")),
+        };
+        let Location { position, after, accepted_unix_us, is_held_back } =
+            locate(self.0.receiving(stream)?, &rights(&request, stream), start, reader, allow_behind).await?;
+        Ok(Response::new(LocateResponse {
+            from_position: position,
+            after: after.map(|Seen { position, digest }| v1::Mark { position, digest: digest.0.to_vec().into() }),
+            accepted_unix_us,
+            is_held_back,
+            stream: stream.clone(),
+        }))
     }
 
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollResponse>, Status> {

@@ -60,6 +60,7 @@ fn open(
     hosted: Arc<Hosted>,
     named: Arc<OnceLock<String>>,
 ) -> Result<BoxStream<'static, Result<SubmitResponse, Status>>, Status> {
+    let chosen = named.clone();
     let requests = requests.map(move |request| {
         let request = request?;
         let name = &request.0.stream;
@@ -68,14 +69,19 @@ fn open(
             Some(first) if name.is_empty() || name == first || name == MAIN && first.is_empty() => {}
             Some(_) => return Err(Cause::BadRequest.with("all requests of one call must name the same stream")),
         }
-        Ok(decode_request(request)?)
+        Ok(decode_request(request, bookmark_suffix(&named))?)
     });
     let seat = caller.0.has_any(Right::Submit("")).then(|| caller.1.submit_seat()).transpose()?;
     let encode = move |response: Result<_, CallError>| {
         let _seat = &seat;
-        Ok(encode_response(response?))
+        Ok(encode_response(response?, bookmark_suffix(&chosen)))
     };
     Ok(Call::open(service, caller, requests.boxed())?.map(encode).boxed())
+}
+
+/// What follows a bookmark's checksum. That covers only the producer's messages, which two streams may have alike.
+fn bookmark_suffix(named: &OnceLock<String>) -> &[u8] {
+    named.get().filter(|name| *name != MAIN).map_or(&[], |name| name.as_bytes())
 }
 
 /// A request whose decoder keeps only one of the attributes that are too many.
@@ -106,7 +112,7 @@ impl prost::Message for Bounded {
     }
 }
 
-fn decode_request(Bounded(request): Bounded) -> Result<Request, Status> {
+fn decode_request(Bounded(request): Bounded, suffix: &[u8]) -> Result<Request, Status> {
     let buffer_bytes = prost::Message::encoded_len(&request);
     let SubmitRequest { producer, first_seq, payloads, after, attributes, positions_from, stream: _ } = request;
     if attributes.len() > ATTRIBUTES_MAX {
@@ -128,13 +134,13 @@ fn decode_request(Bounded(request): Bounded) -> Result<Request, Status> {
         producer,
         first_seq,
         messages: messages.collect(),
-        after: after.map(decode_bookmark).transpose()?,
+        after: after.map(|it| decode_bookmark(it, suffix)).transpose()?,
         positions_from: Some(positions_from).filter(|&seq| seq > 0),
         buffer_bytes,
     })
 }
 
-fn encode_response(response: Response) -> SubmitResponse {
+fn encode_response(response: Response, suffix: &[u8]) -> SubmitResponse {
     let ((accepted_through, saved_through), Response { answer, verification, positions, .. }) =
         (response.counts(), response);
     let encode_placement = |Placement { seqs, first_position }| v1::Placement {
@@ -148,19 +154,20 @@ fn encode_response(response: Response) -> SubmitResponse {
         refusal: answer.refusal.map(encode_refusal),
         receipt: answer.receipt,
         verified_through: verification.map(|verification| verification.verified_through),
-        bookmark: verification.and_then(|verification| verification.bookmark).map(encode_bookmark),
+        bookmark: verification.and_then(|verification| verification.bookmark).map(|it| encode_bookmark(it, suffix)),
         positions: positions.into_iter().map(encode_placement).collect(),
         ..SubmitResponse::default()
     }
 }
 
-fn decode_bookmark(v1::Bookmark { seq, checksum }: v1::Bookmark) -> Result<Bookmark, Status> {
-    let checksum = (!checksum.is_empty()).then(|| checksum[..].try_into().map(u128::from_le_bytes)).transpose();
-    Ok(Bookmark { seq, checksum: checksum.map_err(|_| Status::invalid_argument("the bookmark is not the sender's"))? })
+fn decode_bookmark(v1::Bookmark { seq, checksum }: v1::Bookmark, suffix: &[u8]) -> Result<Bookmark, Status> {
+    let own = || checksum.strip_suffix(suffix)?.try_into().ok().map(u128::from_le_bytes);
+    let foreign = || Status::invalid_argument("the bookmark is not the sender's, or is of another stream");
+    Ok(Bookmark { seq, checksum: (!checksum.is_empty()).then(|| own().ok_or_else(foreign)).transpose()? })
 }
 
-fn encode_bookmark(Bookmark { seq, checksum }: Bookmark) -> v1::Bookmark {
-    v1::Bookmark { seq, checksum: checksum.into_iter().flat_map(u128::to_le_bytes).collect() }
+fn encode_bookmark(Bookmark { seq, checksum }: Bookmark, suffix: &[u8]) -> v1::Bookmark {
+    v1::Bookmark { seq, checksum: checksum.map(|it| [&it.to_le_bytes(), suffix].concat()).unwrap_or_default().into() }
 }
 
 fn encode_refusal(Refusal { reason, next_seq, detail }: Refusal) -> v1::Refusal {

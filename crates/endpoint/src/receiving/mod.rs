@@ -4,8 +4,10 @@ pub mod farewell;
 mod history;
 mod leases;
 pub mod liveness;
+pub mod locate;
 pub mod read;
 pub mod readers;
+mod timeline;
 
 use scree_base::Instant;
 use scree_stream::{Endpoint, Horizon, Receiver, Revision, Settings};

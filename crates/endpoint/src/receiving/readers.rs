@@ -1,10 +1,11 @@
 //! What the receiver does for its clients: the short calls, and what those share with a read.
 
+use std::io;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use scree_log::Span;
+use scree_log::{Disk, Span};
 use scree_stream::{ConfirmError, FencingToken, Horizon, Question, ReadError, Receiver, Seen, Store};
 use tokio::sync::{Semaphore, watch};
 
@@ -12,6 +13,7 @@ use super::Receiving;
 use super::history::History;
 use super::leases::{Leases, fenced};
 use super::liveness::{Heartbeat, POLL_JITTER_MAX};
+use super::timeline::Timeline;
 use crate::access::{Right, Rights};
 use crate::call_error::{CallError, Cause};
 use crate::driver::Driver;
@@ -32,6 +34,9 @@ pub struct Service {
     history: Arc<History>,
     /// Each stream has its own, since its disk may hang.
     log_reads: Arc<Semaphore>,
+    timeline: Arc<Mutex<Option<Arc<Timeline>>>>,
+    /// Where the timeline is kept.
+    lasting_disk: Arc<dyn Disk>,
 }
 
 pub struct Confirmation {
@@ -43,12 +48,22 @@ pub struct Confirmation {
 }
 
 impl Service {
-    pub fn new(driver: Arc<Driver<Receiving>>, store: Store) -> Service {
+    pub fn new(driver: Arc<Driver<Receiving>>, store: Store, lasting_disk: Arc<dyn Disk>) -> Service {
         Service {
             history: Arc::new(History::new(store.clone())),
             driver,
             store,
             log_reads: Semaphore::new(LOG_READS_MAX).into(),
+            timeline: Arc::default(),
+            lasting_disk,
+        }
+    }
+
+    /// It reads the log from the first call on, so a stream that nobody searches pays nothing. That call blocks.
+    pub fn timeline(&self) -> io::Result<Arc<Timeline>> {
+        match &mut *self.timeline.lock().expect("nothing panics under this lock") {
+            Some(timeline) => Ok(timeline.clone()),
+            none => Ok(none.insert(Timeline::start(self.store.log().clone(), self.lasting_disk.clone())?).clone()),
         }
     }
 

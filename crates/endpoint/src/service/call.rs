@@ -152,6 +152,7 @@ fn terms<'a>(
         SUBMIT => (Right::Submit(""), Some(&budget.submits), submit_bytes_max.unwrap_or(SUBMIT_BYTES_MAX)),
         "/scree.v1.Receiver/Read" => (Right::Read, Some(&budget.reads), READER_BYTES_MAX),
         "/scree.v1.Receiver/Describe" => (Right::Read, None, SHORT_REQUEST_BYTES_MAX),
+        "/scree.v1.Receiver/Locate" => (Right::Read, Some(&budget.reads), READER_BYTES_MAX),
         "/scree.v1.Receiver/Confirm" => (Right::Confirm(""), None, READER_BYTES_MAX),
         "/scree.v1.Receiver/ResetReader" => (Right::Admin, None, READER_BYTES_MAX),
         _ => {

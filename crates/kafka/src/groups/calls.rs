@@ -337,7 +337,8 @@ impl Connection {
         };
         // The offset of the next record is the position of the last.
         let Some(position) = self.coordinator(name)?.visit(look_up).await?.0 else { return Ok(()) };
-        let request = ConfirmRequest { reader: name.to_owned(), position, ..ConfirmRequest::default() };
+        let stream = self.front_end.settings.stream.clone();
+        let request = ConfirmRequest { reader: name.to_owned(), position, stream, ..ConfirmRequest::default() };
         match ReceiverClient::new(self.api.clone()).confirm(request).await {
             Err(status) if status.code() == Code::Unavailable => Err(ResponseError::NotCoordinator.into()),
             // No retry cures any other error, and the commit stands.

@@ -131,7 +131,7 @@ fn check_addresses(config: &Config, charter: &Charter) -> Result<()> {
     let mut addresses = vec![(config.listen, "neighbours")];
     if let Some(endpoint) = &config.endpoint {
         addresses.extend([(endpoint.api, "clients"), (endpoint.admin, "operators")]);
-        addresses.extend(endpoint.kafka.as_ref().map(|kafka| (kafka.listen, "Kafka's clients")));
+        addresses.extend(endpoint.kafka_sections().map(|(_, kafka)| (kafka.listen, "Kafka's clients")));
     }
     addresses.extend(config.group_address(charter).map(|address| (address, "the other members")));
     // A relay locks nothing.

@@ -4,10 +4,14 @@ use anyhow::Result;
 use scree_node::process::printable;
 
 use super::admin::Admins;
+use super::scope::stream_name;
 
 #[derive(clap::Args)]
 #[command(mut_arg("at", |at| at.default_value("127.0.0.1:7403")))]
 pub struct Offsets {
+    /// The stream that the groups consume, which that site must receive [default: main]
+    #[arg(long, value_name = "NAME", value_parser = stream_name)]
+    stream: Option<String>,
     /// Have this group go on from the offset in --to. That also ends its refusal
     #[arg(long, value_name = "GROUP", requires = "to", group = "order")]
     set: Option<String>,
@@ -32,7 +36,8 @@ pub struct Offsets {
 }
 
 impl Offsets {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.admins.select(self.stream.as_deref());
         let (path, body) = match (self.set.zip(self.to), self.forget) {
             (Some((group, offset)), _) => (format!("/set/{offset}"), Some(group)),
             (_, Some(group)) => ("/forget".to_owned(), Some(group)),

@@ -1,5 +1,6 @@
 //! `scree read`
 
+mod beginning;
 mod consumer;
 mod delivery;
 mod format;
@@ -17,6 +18,7 @@ use scree_api::{Channel, HEARTBEAT_MS, LEASE, Reader, ReaderClient};
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
+use self::beginning::Beginning;
 use self::delivery::Delivery;
 use self::pipe::Output;
 use self::program::Program;
@@ -38,9 +40,10 @@ pub struct Read {
     /// The stream, which that site must receive
     #[arg(long, value_name = "NAME", value_parser = stream_name, default_value = scree_stream::MAIN)]
     stream: String,
-    /// The first position to print
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
-    from: u64,
+    /// The first position to print, or `oldest`, `now`, or a time such as 2027-01-09T14:30:00Z. With `--as`, the last
+    /// three skip nothing that is unconfirmed
+    #[arg(long, value_name = "START", default_value = "1")]
+    from: Beginning,
     /// Go on after this position. Given as `--marks` prints it, the read is refused unless the stream has that message
     #[arg(long, value_name = "MARK", conflicts_with = "from")]
     after: Option<Place>,
@@ -107,8 +110,9 @@ pub struct Read {
 
 impl Read {
     pub async fn run(self) -> Result<()> {
+        let first = if let Beginning::Position(position) = self.from { position.get() } else { 1 };
         let request = ReadRequest {
-            from_position: self.after.as_ref().map_or(self.from, |after| after.position.saturating_add(1)),
+            from_position: self.after.as_ref().map_or(first, |after| after.position.saturating_add(1)),
             after: self.after.clone().and_then(|after| after.mark),
             allow_behind: self.allow_behind,
             stop_at_end: !self.follow,
@@ -126,6 +130,9 @@ impl Read {
         }
         // It renews the lease until it is dropped, and so until the program is done.
         let mut reader = Reader::new(channel.clone(), request);
+        if let Beginning::Located(start) = self.from {
+            reader = reader.starting(start);
+        }
         let answers = program.as_ref().map(Program::answers);
         let outcome = Delivery::new(&self, &mut reader, &mut output, answers).run().await;
         output.close()?;

@@ -55,11 +55,6 @@ impl Timeline {
         spans
     }
 
-    /// The first position from there on that the log has.
-    pub fn next_held(&self, position: u64) -> Option<u64> {
-        Some(self.log.held().at_or_after(position)?.first.max(position))
-    }
-
     fn follow(&self, mut register: Register) {
         let (mut cursor, mut unstored) = (Cursor::new(&self.log, 1), 0);
         loop {
@@ -68,7 +63,7 @@ impl Timeline {
             cursor.rest();
             unstored = (unstored + usize::from(is_extended)) % UNSTORED_MAX;
             if is_extended && unstored == 0 {
-                let bytes = crate::replica::encode(&*self.lock());
+                let bytes = borsh::to_vec(&*self.lock()).expect("a vector takes all");
                 register.store(&bytes).ok();
             }
             // An old log is read with half of the disk's time.
