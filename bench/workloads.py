@@ -1,9 +1,12 @@
 """Reads and writes workload folders."""
 
 import dataclasses
+import itertools
 import json
 import pathlib
 import subprocess
+import time
+import urllib.request
 
 BENCH = pathlib.Path(__file__).parent
 
@@ -33,3 +36,11 @@ class Workload:
         (folder / "topology.json").write_text(json.dumps(self.topology))
         (folder / "faults.jsonl").write_text("".join(json.dumps(event) + "\n" for event in timeline))
         (folder / "load.json").write_text(json.dumps(self.load))
+
+
+def play_timeline(injector: str, timeline: list[dict]) -> None:
+    opener, began = urllib.request.build_opener(urllib.request.ProxyHandler({})), time.monotonic()
+    for at, events in itertools.groupby(timeline, lambda event: event["at"]):
+        body = json.dumps([{key: it for key, it in event.items() if key != "at"} for event in events]).encode()
+        time.sleep(max(0, began + at - time.monotonic()))
+        opener.open(f"{injector}/events", body).close()

@@ -36,6 +36,7 @@ mod send;
 mod status;
 mod stream;
 mod tls;
+mod tunnel;
 mod upkeep;
 mod values;
 mod verify;
@@ -106,6 +107,8 @@ pub enum Command {
     Confirm(readers::Confirm),
     /// End the refusal of a named reader that claimed a message that the stream lacks
     ResetReader(readers::ResetReader),
+    /// Carry TCP connections between the two sites, over a pair of streams
+    Tunnel(tunnel::Tunnel),
     /// List or set the offsets of Kafka's consumer groups, at the receiver
     Offsets(offsets::Offsets),
     /// Say whether the stream is healthy, and if not, why
@@ -158,6 +161,7 @@ impl Command {
             Command::Ward(ward) => ward.run(),
             Command::Confirm(confirm) => run_client(confirm.run()),
             Command::ResetReader(reset) => run_client(reset.run()),
+            Command::Tunnel(tunnel) => run_client(tunnel.run()),
             Command::Offsets(offsets) => offsets.run(),
             Command::Receipt(Proof::Verify(verify)) => verify.run(),
             Command::Evidence(Proof::Verify(verify)) => verify.evidence(),

@@ -1,0 +1,34 @@
+//! What bounds a tunnel's memory, connections and waits.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// A further one is reset at once. The connecting tunnel takes twice as many, since it may still be ending some.
+pub const CONNECTIONS_MAX: usize = 256;
+/// Of all connections together: what is sent and not yet written at the far side, beyond [`WINDOW_BYTES_MIN`] each.
+pub const POOL_BYTES: usize = 64 << 20;
+/// A connection may take this part of what is free in the pool, so that those with stuck readers leave room.
+pub const POOL_SHARES: usize = 8;
+/// Each connection has this, whatever the others do.
+pub const WINDOW_BYTES_MIN: usize = 16 << 10;
+/// The least that is worth a credit, or a wait for room.
+pub const CREDIT_BYTES_MIN: usize = WINDOW_BYTES_MIN / 4;
+/// While more waits to be written, credits are so far apart.
+pub const CREDIT_BYTES_MAX: usize = 256 << 10;
+pub const PIECE_BYTES_MAX: usize = scree_api::PAYLOAD_BYTES_MAX - 64;
+/// What a piece counts besides its bytes, so that many short ones are bounded too.
+pub const PIECE_COST: usize = 128;
+/// What waits for the programs here. A far tunnel that keeps to its windows reaches half. Beyond it, connections are reset.
+pub const UNWRITTEN_BYTES_MAX: usize = 2 * (POOL_BYTES + CONNECTIONS_MAX * WINDOW_BYTES_MIN);
+/// Of the stream that is read.
+pub const READ_AHEAD_BYTES: u32 = 8 << 20;
+
+pub const NAME_BYTES_MAX: usize = 64;
+pub const MAX_DELAYS: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(86_400);
+/// How often a quiet socket is looked at. Its next bytes may count as that much older than they are.
+pub const LOOK_GAP: Duration = Duration::from_millis(50);
+/// Between greetings while there are connections, and while there are none.
+pub const BUSY_GREETING_GAP: Duration = Duration::from_secs(1);
+pub const IDLE_GREETING_GAP: Duration = Duration::from_secs(30);
+/// A connection is reset when the far tunnel has been silent for this much more than the greatest delay.
+pub const SILENCE_MARGIN: Duration = BUSY_GREETING_GAP.saturating_mul(2);
