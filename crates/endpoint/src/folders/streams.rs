@@ -25,7 +25,8 @@ pub fn stream_config(config: &Config, name: &str) -> Result<Config> {
     let (data, anchor) = (own.data.clone().unwrap_or(data), own.anchor.clone().unwrap_or(anchor));
     ensure!(data != anchor, "`anchor` and `data` are the same folder, and the first must outlast the second");
     let (stream, streams) = (Settings { declaration, ..own.stream.clone() }, BTreeMap::new());
-    let endpoint = EndpointConfig { data, anchor: Some(anchor), stream, streams, kafka: None, ..site.clone() };
+    let endpoint =
+        EndpointConfig { data, anchor: Some(anchor), stream, streams, kafka: own.kafka.clone(), ..site.clone() };
     Ok(Config { endpoint: Some(endpoint), ..config.clone() })
 }
 
@@ -66,7 +67,9 @@ pub fn cannot_open(endpoint: &EndpointConfig) -> String {
 pub fn advice_for(name: &str, words: &str) -> String {
     let takes_stream = |code: &str| {
         let command = code.strip_prefix("scree ").and_then(|rest| rest.split(' ').next());
-        command.is_some_and(|it| ["confirm", "drain", "reinstate", "reset-reader", "salvage", "vouch"].contains(&it))
+        command.is_some_and(|it| {
+            ["confirm", "drain", "offsets", "reinstate", "reset-reader", "salvage", "vouch"].contains(&it)
+        })
     };
     words.split('`').map(|it| if takes_stream(it) { format!("{it} --stream {name}") } else { it.to_owned() }).join("`")
 }
