@@ -11,9 +11,15 @@ use crate::limits::CONNECTION_BYTES_MAX;
 ///
 /// Feed it with `handle_*`. Then call `poll_output` until it is dry, and sleep until `poll_timeout` or the next input.
 /// Hand over the inputs that are waiting before a timeout, or a pause of this node looks like silence of its peers.
-/// A [quiet](Transmit::is_quiet) frame may wait until the next input or timeout, if it is then given the time when it came.
 pub trait Machine {
     fn handle_input(&mut self, now: Instant, input: Input);
+
+    /// For one that may have waited until the node next woke, as a [quiet](Transmit::is_quiet) frame does. A neighbour can
+    /// have any frame wait, so `came_at` may count only toward the round trip of that neighbour's own link.
+    fn handle_late_input(&mut self, now: Instant, _came_at: Instant, input: Input) {
+        self.handle_input(now, input);
+    }
+
     fn handle_timeout(&mut self, now: Instant);
     fn poll_output(&mut self, now: Instant) -> Option<Output>;
     fn poll_timeout(&self) -> Option<Instant>;

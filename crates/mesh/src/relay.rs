@@ -45,7 +45,11 @@ impl Relay {
 
 impl Machine for Relay {
     fn handle_input(&mut self, now: Instant, input: Input) {
-        if let Some(arrival) = self.slide.handle_input(now, input) {
+        self.handle_late_input(now, now, input);
+    }
+
+    fn handle_late_input(&mut self, now: Instant, came_at: Instant, input: Input) {
+        if let Some(arrival) = self.slide.handle_late_input(now, came_at, input) {
             self.handle_arrival(now, arrival);
         }
     }

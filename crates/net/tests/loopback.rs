@@ -64,8 +64,22 @@ fn a_frame_that_a_relay_has_slept_through_is_given_the_time_when_it_came() {
     let (answer, answers) = mpsc::channel();
     spoke.has_sent_all();
     assert_eq!(spoke.next_frame(None).1, "taken");
-    spoke.handle.call(move |puppet, now| answer.send(now - puppet.heard_at).unwrap());
+    spoke.handle.call(move |puppet, now| answer.send(now - puppet.came_at).unwrap());
     assert!(answers.recv_timeout(PATIENCE).unwrap() >= SLEEP);
+}
+
+/// Or a neighbour could have a packet wait there, and the next link would get the blame for that time.
+#[test]
+fn what_a_relay_has_slept_through_does_not_set_its_clock_back() {
+    let star = Star::new(2);
+    let [hub, spoke] = [HUB, SPOKE].map(|node| Node::start_quic(&star, star.identity(node)));
+    hub.output(Output::Dial(SPOKE));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(_)]));
+    for (head, is_quiet, pause) in [("offer", true, KERNEL_DELIVERY), ("ping", false, Duration::from_millis(20))] {
+        std::thread::sleep(pause);
+        hub.output(Output::Send(hub.latest(SPOKE), Transmit { head: head.into(), is_quiet, ..Default::default() }));
+    }
+    assert_eq!([spoke.next_frame(None).1, spoke.next_frame(None).1], ["offer", "ping"]);
 }
 
 #[test]
@@ -652,8 +666,8 @@ struct Node {
 impl Node {
     fn start(wire: impl Network + 'static, identity: Identity) -> Node {
         let (sender, inputs) = mpsc::channel();
-        let (outputs, heard_at, inputs_in_turn, most_inputs_in_a_turn) = Default::default();
-        let puppet = Puppet { inputs: sender, outputs, heard_at, inputs_in_turn, most_inputs_in_a_turn };
+        let (outputs, heard_at, came_at, inputs_in_turn, most_inputs_in_a_turn) = Default::default();
+        let puppet = Puppet { inputs: sender, outputs, heard_at, came_at, inputs_in_turn, most_inputs_in_a_turn };
         let event_loop = EventLoop::new(puppet, wire, identity);
         let handle = event_loop.handle();
         std::thread::spawn(|| event_loop.run(|puppet, _| puppet.inputs_in_turn = 0).unwrap());
@@ -811,13 +825,20 @@ struct Puppet {
     inputs: mpsc::Sender<Input>,
     outputs: VecDeque<Output>,
     heard_at: Instant,
+    came_at: Instant,
     inputs_in_turn: usize,
     most_inputs_in_a_turn: usize,
 }
 
 impl Machine for Puppet {
     fn handle_input(&mut self, now: Instant, input: Input) {
-        assert!(now >= std::mem::replace(&mut self.heard_at, now));
+        self.handle_late_input(now, now, input);
+    }
+
+    fn handle_late_input(&mut self, now: Instant, came_at: Instant, input: Input) {
+        assert!(came_at >= std::mem::replace(&mut self.came_at, came_at));
+        let earlier = std::mem::replace(&mut self.heard_at, now);
+        assert!(now >= earlier && (now == earlier || self.inputs_in_turn == 0), "a turn has one time");
         self.inputs_in_turn += 1;
         self.most_inputs_in_a_turn = self.most_inputs_in_a_turn.max(self.inputs_in_turn);
         self.inputs.send(input).ok();

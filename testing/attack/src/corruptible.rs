@@ -61,15 +61,15 @@ impl Corruptible {
         self.host.packets_harmed
     }
 
-    fn handle_frame(&mut self, now: Instant, from: Connection, bytes: Bytes) {
+    fn handle_frame(&mut self, now: Instant, came_at: Instant, from: Connection, bytes: Bytes) {
         let Corruptible { host, tactics: Some(tactics), .. } = self else {
-            return self.host.relay.handle_input(now, Input::Frame(from, bytes));
+            return self.host.relay.handle_late_input(now, came_at, Input::Frame(from, bytes));
         };
         let is_admitted = |frame| tactics.iter_mut().all(|tactic| tactic.admits(host, now, from.peer, &frame));
         if !Frame::decode(bytes.clone()).is_ok_and(is_admitted) {
             return;
         }
-        match host.slide().handle_input(now, Input::Frame(from, bytes)) {
+        match host.slide().handle_late_input(now, came_at, Input::Frame(from, bytes)) {
             Some(Arrival::Packet { upstream, packet }) if !matches!(packet.course, Course::Flood(_)) => {
                 (host.origin, host.taken) = (packet.origin, (now, upstream.patience));
                 host.forward(upstream.call.peer, packet);
@@ -99,9 +99,13 @@ impl Corruptible {
 
 impl Machine for Corruptible {
     fn handle_input(&mut self, now: Instant, input: Input) {
+        self.handle_late_input(now, now, input);
+    }
+
+    fn handle_late_input(&mut self, now: Instant, came_at: Instant, input: Input) {
         self.host.note_connection(&input);
         match input {
-            Input::Frame(from, bytes) => self.handle_frame(now, from, bytes),
+            Input::Frame(from, bytes) => self.handle_frame(now, came_at, from, bytes),
             other => self.host.relay.handle_input(now, other),
         }
     }

@@ -49,7 +49,11 @@ impl Puppet {
 
 impl Machine for Puppet {
     fn handle_input(&mut self, now: Instant, input: Input) {
-        self.current(now).handle_input(now, input);
+        self.handle_late_input(now, now, input);
+    }
+
+    fn handle_late_input(&mut self, now: Instant, came_at: Instant, input: Input) {
+        self.current(now).handle_late_input(now, came_at, input);
     }
 
     fn handle_timeout(&mut self, now: Instant) {

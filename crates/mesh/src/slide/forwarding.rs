@@ -69,12 +69,12 @@ impl Slide {
 
     pub(super) fn handle_taken(
         &mut self,
-        now: Instant,
+        came_at: Instant,
         downstream: NodeId,
         packet: PacketId,
         height: Option<Micros>,
     ) -> Result<(), Misbehavior> {
-        if self.links.handle_reply(now, downstream, Subject::Packet(packet)).is_none() {
+        if self.links.handle_reply(came_at, downstream, Subject::Packet(packet)).is_none() {
             return Ok(());
         }
         let Some(index) = self.find(packet) else { return self.await_custody(downstream, packet, false) };
@@ -85,7 +85,7 @@ impl Slide {
             self.buffer[index].packet.forwarding_graph().filter(|forwarding_graph| forwarding_graph.has_detours())
         {
             let (rtt, height) = (Duration::from(forwarding_graph.rtt), height.map_or(Duration::MAX, Duration::from));
-            self.links.entry(downstream).height = (height.min(rtt.mul_f64(ELEVATION_RTTS_MAX)), now + rtt / 2);
+            self.links.entry(downstream).height = (height.min(rtt.mul_f64(ELEVATION_RTTS_MAX)), came_at + rtt / 2);
         }
         self.leave_to(packet, downstream);
         self.await_custody(downstream, packet, is_unbooked)

@@ -175,13 +175,18 @@ impl Slide {
     }
 
     pub fn handle_input(&mut self, now: Instant, input: Input) -> Option<Arrival> {
+        self.handle_late_input(now, now, input)
+    }
+
+    /// See [`Machine::handle_late_input`](crate::Machine::handle_late_input).
+    pub fn handle_late_input(&mut self, now: Instant, came_at: Instant, input: Input) -> Option<Arrival> {
         let (Input::Connected(from) | Input::Disconnected(from) | Input::Frame(from, _)) = input;
         if !self.charter.is_neighbour(from.peer) {
             return None;
         }
-        let Some(switch) = &mut self.switch else { return self.handle_link_input(now, input) };
+        let Some(switch) = &mut self.switch else { return self.handle_link_input(now, came_at, input) };
         switch.handle_input(now, input);
-        self.drain_switch(now)
+        self.drain_switch_as_of(now, came_at)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
@@ -248,16 +253,20 @@ impl Slide {
         self.charter.node.end()
     }
 
+    fn drain_switch(&mut self, now: Instant) {
+        self.drain_switch_as_of(now, now);
+    }
+
     /// Only the last input can be a frame.
-    fn drain_switch(&mut self, now: Instant) -> Option<Arrival> {
+    fn drain_switch_as_of(&mut self, now: Instant, came_at: Instant) -> Option<Arrival> {
         let mut arrival = None;
         while let Some(input) = self.switch.as_mut().and_then(Switch::poll_input) {
-            arrival = self.handle_link_input(now, input);
+            arrival = self.handle_link_input(now, came_at, input);
         }
         arrival
     }
 
-    fn handle_link_input(&mut self, now: Instant, input: Input) -> Option<Arrival> {
+    fn handle_link_input(&mut self, now: Instant, came_at: Instant, input: Input) -> Option<Arrival> {
         let (Input::Connected(from) | Input::Disconnected(from) | Input::Frame(from, _)) = input;
         let Input::Frame(_, bytes) = input else {
             self.handle_connection(now, from, matches!(input, Input::Connected(_)));
@@ -266,7 +275,7 @@ impl Slide {
         let (allowance, pings) = (self.links.allowance(from)?, bytes.len().div_ceil(CHATTER_BYTES));
         let handled = match Frame::decode(bytes) {
             Err(Misbehavior::UnknownKind) if allowance.chatter.allow(now, pings) => Ok(None),
-            decoded => decoded.and_then(|frame| self.handle_frame(now, from, frame)),
+            decoded => decoded.and_then(|frame| self.handle_frame(now, came_at, from, frame)),
         };
         handled.unwrap_or_else(|_| {
             if from.side == Side::Dialled {
@@ -318,7 +327,13 @@ impl Slide {
         }
     }
 
-    fn handle_frame(&mut self, now: Instant, from: Connection, frame: Frame) -> Result<Option<Arrival>, Misbehavior> {
+    fn handle_frame(
+        &mut self,
+        now: Instant,
+        came_at: Instant,
+        from: Connection,
+        frame: Frame,
+    ) -> Result<Option<Arrival>, Misbehavior> {
         if frame.is_outward() == Some(from.side == Side::Dialled) {
             return Err(Misbehavior::WrongWay);
         }
@@ -353,7 +368,7 @@ impl Slide {
                 );
             }
             Frame::Flood(packet) => return self.handle_flood(now, from, packet),
-            Frame::Taken { packet, height } => self.handle_taken(now, peer, packet, height)?,
+            Frame::Taken { packet, height } => self.handle_taken(came_at, peer, packet, height)?,
             Frame::Custody(custody) => self.handle_custody(peer, custody)?,
             Frame::Received { packet } => {
                 if from.side == Side::Dialled && self.links.handle_reply(now, peer, Subject::Packet(packet)).is_some() {
@@ -366,7 +381,7 @@ impl Slide {
             Frame::Heartbeat => _ = self.reply(now, from, &Frame::Role { term: LONE_TERM }),
             Frame::Role { .. } => {}
             Frame::Pong(number) => {
-                let reply = self.links.handle_reply(now, peer, Subject::Ping(number));
+                let reply = self.links.handle_reply(came_at, peer, Subject::Ping(number));
                 return Ok(reply.map(|reply| Arrival::Pong { peer, rtt: reply.rtt, queue: reply.queue }));
             }
         }

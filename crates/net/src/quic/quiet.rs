@@ -5,11 +5,13 @@
 //! [marks](super::parity::Cut::is_quiet) them, and the kernel puts them into a second socket on the same port, which is
 //! read in every turn. That takes no privilege. It is waited for only while a stream has a gap, which a late one may fill.
 //!
-//! Nothing depends on the mark being true: what is not read is not acknowledged, and comes again without it.
+//! Nothing depends on the mark being true: what is not read is not acknowledged, and comes again without it. The time that a
+//! frame has waited [falls on the link that brought it](scree_mesh::Machine::handle_late_input), unless it is a confirmation.
 
 use std::io::{self, IoSliceMut};
 use std::net::UdpSocket;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use libc::{
@@ -29,6 +31,9 @@ const TURN_BYTES_MAX: usize = 512 << 10;
 const BATCH_WEIGHT_BYTES_MIN: usize = TURN_BYTES_MAX / 32;
 /// It then has all datagrams put into one socket for this long, so a flood gains little by pausing.
 const FLOOD_ALERT: Duration = Duration::from_secs(30);
+/// Likewise if the kernel has dropped any, which is asked this often. A few can fill a socket that is small, or that they
+/// reach in many fragments, and those with a bad checksum take room and are never read.
+const DROPS_CHECK_GAP: Duration = Duration::from_millis(100);
 /// Likewise while the other socket has a backlog, which this one would overtake.
 const BACKLOG_ALERT: Duration = Duration::from_secs(2);
 
@@ -38,6 +43,8 @@ pub(super) struct Quiet {
     state: UdpSocketState,
     prefix_bytes: usize,
     alert_until: Option<Instant>,
+    /// The kernel's count, and when it is next asked for.
+    drops: (u32, Instant),
     slots: Vec<u8>,
     metas: [RecvMeta; SLOTS],
     /// Of those.
@@ -70,12 +77,13 @@ impl Quiet {
         let state = UdpSocketState::new((&udp).into())?;
         state.set_recv_buffer_size((&udp).into(), buffer_bytes)?;
         let (alert_until, metas, unheard, is_drained, turn_bytes) = Default::default();
-        let slots = vec![0; SLOTS * BATCH_BYTES_MAX];
+        let (drops, slots) = ((drops(&udp)?, Instant::now()), vec![0; SLOTS * BATCH_BYTES_MAX]);
         Ok(Quiet {
             udp,
             state,
             prefix_bytes,
             alert_until,
+            drops,
             slots,
             metas,
             unheard,
@@ -104,16 +112,32 @@ impl Quiet {
     /// `has_backlog` is about the other socket.
     pub fn end_turn(&mut self, has_backlog: bool) -> io::Result<()> {
         (self.has_more, self.is_drained, self.turn_bytes) = (!self.is_drained, false, 0);
-        if let Some(time) = self.has_more.then_some(FLOOD_ALERT).or(has_backlog.then_some(BACKLOG_ALERT)) {
+        let (now, (earlier_drops, check_at)) = (Instant::now(), self.drops);
+        if now >= check_at {
+            self.drops = (drops(&self.udp)?, now + DROPS_CHECK_GAP);
+        }
+        let is_flooded = self.has_more || self.drops.0 != earlier_drops;
+        if let Some(time) = is_flooded.then_some(FLOOD_ALERT).or(has_backlog.then_some(BACKLOG_ALERT)) {
             let earlier = self.alert_until;
-            self.alert_until = earlier.max(Some(Instant::now() + time));
+            self.alert_until = earlier.max(Some(now + time));
             if earlier.is_none() {
                 steer(&self.udp, &[step(BPF_RET, 0)])?;
             }
-        } else if self.alert_until.take_if(|until| *until <= Instant::now()).is_some() {
+        } else if self.alert_until.take_if(|until| *until <= now).is_some() {
             steer(&self.udp, &by_mark(self.prefix_bytes))?;
         }
         Ok(())
+    }
+}
+
+#[expect(unsafe_code, reason = "no library offers SO_MEMINFO safely")]
+fn drops(socket: &UdpSocket) -> io::Result<u32> {
+    let mut counts = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let (at, mut length) = (counts.as_mut_ptr().cast(), size_of_val(&counts) as libc::socklen_t);
+    // SAFETY: any bytes are valid integers, and the kernel writes `length` of them at most.
+    match unsafe { libc::getsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO, at, &mut length) } {
+        0 => Ok(counts[libc::SK_MEMINFO_DROPS as usize]),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

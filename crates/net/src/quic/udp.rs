@@ -527,6 +527,19 @@ mod tests {
         assert_eq!(sort(&mut udp, to, &[quiet]), [false]);
     }
 
+    /// As under the usual `rmem_max`, it is full before it holds more than a turn would take.
+    #[test]
+    fn a_few_large_datagrams_cannot_fill_a_small_quiet_socket_unseen() {
+        let (mut udp, port) = listen("127.0.0.1");
+        udp.quiet = Some(Quiet::beside(&udp.sockets[0].udp, 0, 100_000).unwrap());
+        let (to, (bytes, stride)) = (at("127.0.0.1", port), datagrams(50_000, 0, true));
+        (0..7).for_each(|_| udp.send(to, Batch { bytes: &bytes, stride }).unwrap());
+        let mut heard = 0;
+        udp.receive(|_, _| heard += 1);
+        assert!((1..7).contains(&heard), "{heard}");
+        assert_eq!(sort(&mut udp, to, &[datagrams(40, 0, true)]), [false]);
+    }
+
     #[test]
     fn a_port_with_two_sockets_is_still_refused_to_another_node() {
         let (mut udp, port) = listen("127.0.0.1");

@@ -78,7 +78,7 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
     fn receive(&mut self) -> io::Result<()> {
         let woken = self.links.wait(self.machine.poll_timeout().and_then(|deadline| self.clock.real(deadline)))?;
         let now = self.clock.reading(woken);
-        self.links.receive(woken, |at, input| self.machine.handle_input(self.clock.reading(at), input));
+        self.links.receive(woken, |at, input| self.machine.handle_late_input(now, self.clock.reading(at), input));
         if self.machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
             self.machine.handle_timeout(now);
         }

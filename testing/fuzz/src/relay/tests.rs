@@ -72,6 +72,34 @@ fn bench_with_honest_neighbours() -> Bench {
     bench
 }
 
+/// The upstream node has marked it as quiet, and the relay wakes once the answer is due.
+#[test]
+fn a_packet_that_has_waited_at_a_sleeping_relay_puts_no_blame_on_the_next_link() {
+    let is_blamed = [0, 250].map(|slept_ms| {
+        let mut bench = bench_with_honest_neighbours();
+        let beacon = bench.beacon(false, 0, Magnitude(0));
+        bench.send(UPSTREAM, &Frame::Beacon(CAST.key(beacon.origin).sign(beacon)));
+        let offer = offer(bench.timed_packet([UPSTREAM, DOWNSTREAM], Trip { allowance_ms: 24, ..Trip::default() }));
+        let (came_at, input) = (bench.clock.now, Input::Frame(bench.call(UPSTREAM), on_the_wire(&offer.encode())));
+        bench.pause(Duration::from_millis(slept_ms));
+        bench.relay.handle_late_input(bench.clock.now, came_at, input);
+        bench.wait(Duration::from_secs(1));
+        bench.to_honest.iter().any(|sent| matches!(sent, (UPSTREAM, Frame::Answer { .. })))
+    });
+    assert_eq!(is_blamed, [true, false]);
+}
+
+#[test]
+fn a_confirmation_that_has_waited_at_a_sleeping_relay_does_not_make_its_link_seem_slow() {
+    let (mut bench, rtt) = (bench_with_honest_neighbours(), Duration::from_millis(2));
+    let (packet, came_at) = (packet(0, NodeId::RECEIVER, [UPSTREAM, DOWNSTREAM], 0), bench.clock.now + rtt);
+    bench.offer(UPSTREAM, packet.clone());
+    bench.pause(4 * rtt);
+    let (now, taken) = (bench.clock.now, Frame::Taken { packet: id(&packet), height: Some(Micros(0)) }.encode());
+    bench.relay.handle_late_input(now, came_at, Input::Frame(Connection::dialled(DOWNSTREAM), taken.head));
+    assert_eq!(bench.relay.slide_mut().links.get(DOWNSTREAM).unwrap().rtt(now), Some(rtt));
+}
+
 /// Or the bound on memory would go untested.
 #[test]
 fn the_stock_can_all_but_fill_the_buffer() {

@@ -155,8 +155,14 @@ impl Bench {
         Beacon { origin, epoch: epoch.into(), incarnation: incarnation(epoch), time_us, mode: Mode::Open }
     }
 
-    /// Its path has one relay before this one, and three after it.
     pub fn offer_timed(&mut self, [upstream, downstream]: [NodeId; 2], trip: Trip) -> PacketId {
+        let packet = self.timed_packet([upstream, downstream], trip);
+        self.offer(upstream, packet.clone());
+        packet.header.unverified().id()
+    }
+
+    /// Its path has one relay before this one, and three after it.
+    pub fn timed_packet(&mut self, [upstream, downstream]: [NodeId; 2], trip: Trip) -> Packet {
         let Beacon { origin, incarnation: origin_incarnation, time_us, .. } =
             self.beacon(trip.of_receiver, trip.epoch, trip.age);
         let far_end = origin.far_end().expect("it is an endpoint");
@@ -170,8 +176,7 @@ impl Bench {
         let id = packet.header.unverified().id();
         self.trips.ids.push(id);
         self.trips.packets.insert(id, packet.clone());
-        self.offer(upstream, packet);
-        id
+        packet
     }
 
     /// The newest incarnation speaks, and its packet goes from the honest upstream node to the honest downstream node,

@@ -108,7 +108,7 @@ impl<E: Ends> Simulation<E> {
             if let Input::Frame(_, frame) = &input {
                 charge_frame(node, frame.len());
             }
-            machine.handle_input(at.min(clock), input);
+            machine.handle_late_input(clock, at.min(clock), input);
         };
         match (&mut process.tray, &mut process.transports) {
             (Some(tray), _) => {
