@@ -18,6 +18,12 @@ pub trait Machine {
     fn poll_output(&mut self, now: Instant) -> Option<Output>;
     fn poll_timeout(&self) -> Option<Instant>;
 
+    /// The first bytes of a frame have come on a call. Returns where it expects to send the same body, if it is worth sending
+    /// them ahead. Ask only once `poll_output` is dry. It is a hint, and none need be asked for or followed.
+    fn foresee(&mut self, _now: Instant, _from: Connection, _front: Bytes) -> Option<Foresight> {
+        None
+    }
+
     /// The most that it has unconfirmed on one connection. It does not change once the machine runs.
     fn connection_bytes_max(&self) -> usize {
         CONNECTION_BYTES_MAX
@@ -82,6 +88,13 @@ impl Output {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Foresight {
+    pub to: Connection,
+    /// How much of the front is client payload.
+    pub payload_bytes: u32,
+}
+
 /// One frame, `head` followed by `body`. It comes in two parts so that a packet's body is never copied.
 #[derive(Clone, Debug, Default)]
 pub struct Transmit {
@@ -98,4 +111,6 @@ pub struct Transmit {
     pub invited_frames: u8,
     /// The neighbour need not wake for it. It causes no output there, and what waits for it has a timer.
     pub is_quiet: bool,
+    /// A relay that gets it can [foresee](Machine::foresee) from its head where it will go next.
+    pub is_foreseeable: bool,
 }

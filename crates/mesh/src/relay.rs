@@ -1,12 +1,13 @@
 //! A relay: takes packets, lets them slide, and shows its books when it is asked.
 
+use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Charter, Incarnation, Instant, SecretKey, Verified};
 
 use crate::slide::{Arrival, Slide};
 use crate::wire::{Outcome, PacketId};
-use crate::{Input, Machine, Output};
+use crate::{Connection, Foresight, Input, Machine, Output};
 
 /// It keeps nothing on disk: each start is a new incarnation with empty books.
 pub struct Relay {
@@ -66,6 +67,10 @@ impl Machine for Relay {
 
     fn poll_timeout(&self) -> Option<Instant> {
         self.slide.poll_timeout()
+    }
+
+    fn foresee(&mut self, now: Instant, from: Connection, front: Bytes) -> Option<Foresight> {
+        self.slide.foresee(now, from, front)
     }
 
     fn connection_bytes_max(&self) -> usize {

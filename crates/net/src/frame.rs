@@ -12,7 +12,9 @@ const FRAME_OVERHEAD_BYTES: usize = 256;
 /// More than a datagram.
 const LONE_BYTES_MIN: usize = 1500;
 
-const PREFIX_BYTES: usize = size_of::<u32>();
+pub(crate) const PREFIX_BYTES: usize = size_of::<u32>();
+/// The kind of record that is a frame. QUIC has [further ones](crate::quic::Joiner).
+pub(crate) const WHOLE: u8 = 0;
 
 /// Whether the frame is sent at once, in a packet or record of its own. Shorter ones wait for company until the turn ends.
 ///
@@ -25,6 +27,8 @@ pub(crate) fn goes_alone(transmit: &Transmit) -> bool {
 pub enum FrameError {
     #[error("it announced a frame of {0} bytes, and the limit is {FRAME_BYTES_MAX}")]
     TooLong(usize),
+    #[error("the parts of one of its frames do not fit together")]
+    Misfit,
     #[error("it sends TLS records that bring nothing")]
     EmptyRecords,
     #[error("it does not read what is sent to it")]
@@ -43,30 +47,40 @@ pub struct Deframer {
 }
 
 impl Deframer {
-    pub fn feed(&mut self, mut bytes: &[u8], deliver: &mut impl FnMut(Bytes)) -> Result<(), FrameError> {
+    pub fn feed(&mut self, bytes: &[u8], deliver: &mut impl FnMut(Bytes)) -> Result<(), FrameError> {
+        self.feed_records(bytes, WHOLE, &mut |_, frame| {
+            deliver(frame);
+            Ok(())
+        })
+    }
+
+    /// For a stream in which the last byte of a length is a kind.
+    pub fn feed_records(
+        &mut self,
+        mut bytes: &[u8],
+        kind_max: u8,
+        deliver: &mut impl FnMut(u8, Bytes) -> Result<(), FrameError>,
+    ) -> Result<(), FrameError> {
         loop {
             fill(&mut self.prefix, PREFIX_BYTES, &mut bytes);
             let Ok(prefix) = self.prefix[..].try_into() else { return Ok(()) };
-            let length = u32::from_le_bytes(prefix) as usize;
-            if length > FRAME_BYTES_MAX {
-                return Err(FrameError::TooLong(length));
-            }
+            let (kind, length) = read_prefix(prefix, kind_max)?;
             fill(&mut self.frame, length, &mut bytes);
             if self.frame.len() < length {
                 return Ok(());
             }
             self.prefix.clear();
-            deliver(std::mem::take(&mut self.frame).into());
+            deliver(kind, std::mem::take(&mut self.frame).into())?;
         }
     }
 
-    /// Takes the next frame off `bytes` without a copy, if it is there whole and has at least so many.
-    pub(crate) fn split_frame(&self, bytes: &mut Bytes, bytes_min: usize) -> Option<Bytes> {
-        let (prefix, rest) = bytes.split_first_chunk::<PREFIX_BYTES>().filter(|_| self.prefix.is_empty())?;
-        let length = u32::from_le_bytes(*prefix) as usize;
-        (bytes_min..=rest.len().min(FRAME_BYTES_MAX)).contains(&length).then(|| {
+    /// Takes the next record off `bytes` without a copy, if it is there whole and has at least so many.
+    pub(crate) fn split_record(&self, bytes: &mut Bytes, kind_max: u8, bytes_min: usize) -> Option<(u8, Bytes)> {
+        let (&prefix, rest) = bytes.split_first_chunk().filter(|_| self.prefix.is_empty())?;
+        let (kind, length) = read_prefix(prefix, kind_max).ok()?;
+        (bytes_min..=rest.len()).contains(&length).then(|| {
             bytes.advance(PREFIX_BYTES);
-            bytes.split_to(length)
+            (kind, bytes.split_to(length))
         })
     }
 
@@ -78,6 +92,15 @@ impl Deframer {
     pub(crate) fn held_bytes(&self) -> usize {
         self.frame.capacity()
     }
+}
+
+pub(crate) fn prefix(kind: u8, length: usize) -> [u8; PREFIX_BYTES] {
+    (length as u32 | u32::from(kind) << 24).to_le_bytes()
+}
+
+fn read_prefix(prefix @ [a, b, c, kind]: [u8; PREFIX_BYTES], kind_max: u8) -> Result<(u8, usize), FrameError> {
+    let length = u32::from_le_bytes(if kind <= kind_max { [a, b, c, 0] } else { prefix }) as usize;
+    if length <= FRAME_BYTES_MAX { Ok((kind, length)) } else { Err(FrameError::TooLong(length)) }
 }
 
 fn fill(buffer: &mut Vec<u8>, length: usize, source: &mut &[u8]) {
@@ -104,7 +127,7 @@ pub(crate) struct Framed {
 impl Outbox {
     pub fn push(&mut self, transmit: Transmit, bytes_max: usize) -> Result<(), FrameError> {
         let length = transmit.head.len() + transmit.body.len();
-        let framed = Framed { prefix: (length as u32).to_le_bytes(), transmit };
+        let framed = Framed { prefix: prefix(WHOLE, length), transmit };
         if self.bytes + framed.cost() > bytes_max {
             return Err(FrameError::OutboxFull);
         }

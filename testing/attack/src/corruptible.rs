@@ -5,7 +5,7 @@ use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_faults::{Attack, Corruption};
 use scree_mesh::slide::{Arrival, Upstream};
 use scree_mesh::wire::{Course, Frame, Share};
-use scree_mesh::{Connection, Input, Machine, Output, Transmit};
+use scree_mesh::{Connection, Foresight, Input, Machine, Output, Transmit};
 
 use crate::Gang;
 use crate::host::Host;
@@ -19,12 +19,14 @@ pub struct Corruptible {
     /// Of a corruption that is awake. A packet meets them in order.
     tactics: Option<Vec<Box<dyn Tactic>>>,
     squats: bool,
+    harmed_at_last_front: Option<u64>,
 }
 
 impl Corruptible {
     /// Only a tactic ever looks at `gang`.
     pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32], gang: Gang) -> Corruptible {
-        Corruptible { host: Host::new(charter, key, seed, gang), sleeper: None, tactics: None, squats: false }
+        let host = Host::new(charter, key, seed, gang);
+        Corruptible { host, sleeper: None, tactics: None, squats: false, harmed_at_last_front: None }
     }
 
     /// The adversary gets the relay as it is, with its incarnation, its books and the packets that it holds.
@@ -36,7 +38,7 @@ impl Corruptible {
 
     /// Books that have been tampered with cannot be kept on, so a new incarnation begins, over the same connections.
     pub fn heal(&mut self, now: Instant) {
-        (self.sleeper, self.squats) = (None, false);
+        (self.sleeper, self.squats, self.harmed_at_last_front) = (None, false, None);
         if self.tactics.take().is_some() {
             self.host.restart(now);
         }
@@ -140,6 +142,13 @@ impl Machine for Corruptible {
             }
         }
         self.host.poll_injected(now)
+    }
+
+    /// While it does harm it sends nothing ahead, or a silent relay would be heard.
+    fn foresee(&mut self, now: Instant, from: Connection, front: Bytes) -> Option<Foresight> {
+        let harmed = self.host.packets_harmed;
+        let is_harmless = self.tactics.is_none() || self.harmed_at_last_front.replace(harmed) == Some(harmed);
+        self.host.relay.foresee(now, from, front).filter(|_| is_harmless)
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use scree_attack::{Corruptible, Gang};
 use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_mesh::{Input, Machine, Output};
+use scree_mesh::{Connection, Foresight, Input, Machine, Output};
 use scree_net::Identity;
 
 use crate::board::{Board, Gauge};
@@ -62,6 +63,10 @@ impl Machine for Puppet {
             self.board.add(Gauge::PacketsHarmed, harmed - std::mem::replace(&mut self.harm_posted, harmed));
         }
         output
+    }
+
+    fn foresee(&mut self, now: Instant, from: Connection, front: Bytes) -> Option<Foresight> {
+        self.current(now).foresee(now, from, front)
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -3,8 +3,9 @@
 use std::cell::LazyCell;
 use std::time::Duration;
 
+use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_mesh::{Input, Output};
+use scree_mesh::{Connection, Foresight, Input, Output};
 use scree_net::{Dual, Identity, Network, Simulated, Transport, TransportKind};
 
 use crate::sockets::{Kernel, address};
@@ -50,6 +51,12 @@ impl Transports {
         }
         self.is_used = true;
         self.links.handle_output(self.kernel.now(), output);
+    }
+
+    pub fn pass_fronts(&mut self, foresee: impl FnMut(Connection, Bytes) -> Option<Foresight>) {
+        if self.is_used {
+            self.links.pass_fronts(foresee);
+        }
     }
 
     /// Returns when they next need a turn.

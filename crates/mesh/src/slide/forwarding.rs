@@ -175,7 +175,7 @@ impl Slide {
     }
 
     /// A next hop's height is its elevation, the backlog on its link, and the neighbour's own height.
-    fn lowest_next_hop(
+    pub(super) fn lowest_next_hop(
         &self,
         now: Instant,
         forwarding_graph: &ForwardingGraph,

@@ -2,6 +2,7 @@
 
 mod custody;
 mod flooding;
+mod foresight;
 mod forwarding;
 mod link;
 mod links;
@@ -53,6 +54,8 @@ pub struct Slide {
     /// Oldest first.
     buffer: VecDeque<Held>,
     transits: Transits,
+    /// The packets whose fronts have had their chance.
+    foreseen: Seen,
     known_signatures: KnownSignatures,
     owed: Owed,
     /// By downstream node.
@@ -105,6 +108,7 @@ impl Slide {
             is_bulk: false,
             buffer: VecDeque::new(),
             transits: Transits::default(),
+            foreseen: Seen::default(),
             known_signatures: KnownSignatures::default(),
             owed: Owed::default(),
             awaited: BTreeMap::new(),

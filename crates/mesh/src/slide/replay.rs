@@ -27,11 +27,16 @@ impl Seen {
     }
 
     pub fn insert(&mut self, packet: &VerifiedPacket) {
-        let known = self.incarnations.iter().position(|(incarnation, _)| *incarnation == packet.incarnation);
+        self.insert_header(packet);
+    }
+
+    /// Its signature must have held.
+    pub(super) fn insert_header(&mut self, header: &Header) {
+        let known = self.incarnations.iter().position(|(incarnation, _)| *incarnation == header.incarnation);
         let mut entry = known
             .and_then(|at| self.incarnations.remove(at))
-            .unwrap_or_else(|| (packet.incarnation, SerialWindow::new()));
-        entry.1.insert(packet.serial);
+            .unwrap_or_else(|| (header.incarnation, SerialWindow::new()));
+        entry.1.insert(header.serial);
         self.incarnations.push_front(entry);
         if self.incarnations.len() > 2 * INCARNATIONS_MAX {
             self.retire_last();

@@ -275,7 +275,7 @@ impl Switch {
     }
 
     /// The connection that one of the layers' stands for.
-    fn below(&self, connection @ Connection { peer, side }: Connection) -> Option<Connection> {
+    pub fn below(&self, connection @ Connection { peer, side }: Connection) -> Option<Connection> {
         match side {
             _ if !self.groups.contains_key(&peer) => Some(connection),
             Side::Dialled => self.leaders.get(&peer).map(|&(_, leader)| Connection::dialled(leader)),

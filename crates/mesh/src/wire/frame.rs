@@ -104,7 +104,9 @@ impl Frame {
         let bare = Transmit { head: head.into(), invited_frames, is_quiet, ..Transmit::default() };
         match self {
             Frame::Offer { packet, .. } | Frame::Flood(packet) => {
-                Transmit { body: packet.body.clone(), payload_bytes: packet.header.unverified().payload_bytes, ..bare }
+                let header = packet.header.unverified();
+                let is_foreseeable = header.forwarding_graph().is_some_and(|it| !it.is_bulk);
+                Transmit { body: packet.body.clone(), payload_bytes: header.payload_bytes, is_foreseeable, ..bare }
             }
             Frame::Share { share: Share::Chunk(chunk), .. } => {
                 Transmit { body: chunk.body.clone(), payload_bytes: chunk.header.unverified().payload_bytes, ..bare }

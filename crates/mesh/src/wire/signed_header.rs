@@ -62,7 +62,7 @@ impl SignedHeader {
     }
 
     /// Returns the packet's id, and which of the origin's keys has signed.
-    pub(super) fn verify(
+    pub(crate) fn verify(
         &self,
         charter: &Charter,
         KnownSignatures(known): &mut KnownSignatures,

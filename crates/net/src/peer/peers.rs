@@ -139,6 +139,10 @@ impl Peers {
         self.peers.get(&peer)?.connection(side).map(|open| open.socket)
     }
 
+    pub(crate) fn connection(&self, socket: Socket) -> Option<Connection> {
+        self.connections.get(&socket).copied()
+    }
+
     pub(crate) fn keep(&mut self, now: Instant, connection: Connection) {
         let (peer, until) = (self.peer(now, connection.peer), now + KEEP_TIME);
         (peer.rank, peer.kept_until) = (until, until);

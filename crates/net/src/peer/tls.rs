@@ -24,7 +24,7 @@ const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\
 
 /// Of the link protocol. A caller names all of its own in its hello (ALPN), and the callee picks the highest that it
 /// shares. So that nodes can be upgraded one by one, a release keeps the highest version of the one before it.
-const VERSIONS: RangeInclusive<u8> = 4..=4;
+const VERSIONS: RangeInclusive<u8> = 4..=5;
 
 pub struct Tls {
     versions: RangeInclusive<u8>,
@@ -87,6 +87,11 @@ impl Tls {
             algorithms: self.provider.signature_verification_algorithms,
         })
     }
+}
+
+/// What [`Tls::protocols`] has named.
+pub(crate) fn version_of(protocol: &[u8]) -> Option<u8> {
+    str::from_utf8(protocol).ok()?.strip_prefix("scree/")?.parse().ok()
 }
 
 fn der(key: &PublicKey) -> CertificateDer<'static> {

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use quinn_proto::{Chunk, Connection, Dir, ReadError, StreamId, VarInt};
 
+use super::fronts::{Joiner, REST};
 use super::held::Early;
 use crate::frame::{Deframer, FrameError};
 
@@ -34,6 +35,7 @@ pub(super) struct Streams {
     incoming: Option<StreamId>,
     early: Early,
     deframer: Deframer,
+    pub joiner: Joiner,
     outgoing: Option<StreamId>,
     /// The far end has opened its stream of the next pair.
     successor: Option<StreamId>,
@@ -66,7 +68,7 @@ impl Streams {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.early.bytes() + self.deframer.held_bytes()
+        self.early.bytes() + self.deframer.held_bytes() + self.joiner.held_bytes()
     }
 
     /// Drops all that either end holds of this pair, and goes on to the next.
@@ -138,13 +140,13 @@ impl Streams {
         let (all, bytes_min) = (bytes.len(), PIECE_BYTES_MAX.max(packet_bytes - packet_bytes / PINNED_ONE_IN));
         if !turn.is_over()
             && self.early.is_next(offset)
-            && let Some(frame) = self.deframer.split_frame(&mut bytes, bytes_min)
+            && let Some((kind, record)) = self.deframer.split_record(&mut bytes, REST, bytes_min)
         {
             let taken = all - bytes.len();
             self.early.pass(offset, taken);
             (turn.frames, turn.bytes, offset) = (turn.frames + 1, turn.bytes + taken, offset + taken as u64);
             self.has_frames = true;
-            frames.push(frame);
+            frames.extend(self.joiner.take(kind, record)?);
         }
         for (piece, offset) in bytes.chunks(PIECE_BYTES_MAX).zip((offset..).step_by(PIECE_BYTES_MAX)) {
             if !turn.is_over() && self.early.pass(offset, piece.len()) {
@@ -158,10 +160,11 @@ impl Streams {
 
     fn feed(&mut self, turn: &mut Turn, piece: &[u8], frames: &mut Vec<Bytes>) -> Result<(), FrameError> {
         turn.bytes += piece.len();
-        self.deframer.feed(piece, &mut |frame| {
+        self.deframer.feed_records(piece, REST, &mut |kind, record| {
             turn.frames += 1;
-            self.has_frames |= self.index == 0 || !frame.is_empty();
-            frames.extend(self.has_frames.then_some(frame));
+            self.has_frames |= self.index == 0 || !record.is_empty();
+            frames.extend(self.joiner.take(kind, record)?.filter(|_| self.has_frames));
+            Ok(())
         })
     }
 }

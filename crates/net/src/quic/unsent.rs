@@ -7,6 +7,7 @@ use bytes::Bytes;
 use scree_mesh::limits::LARGE_PACKET_BYTES;
 
 use super::held::Unacknowledged;
+use crate::frame;
 
 /// QUIC finds each piece that it sends by walking all before it. Beyond this many, it is given only long ones.
 pub(super) const SHORT_PIECES_MAX: usize = 1024;
@@ -25,8 +26,8 @@ pub(super) struct Unsent {
 
 impl Unsent {
     /// Large bodies are not copied.
-    pub fn push(&mut self, head: &[u8], body: Bytes) {
-        self.gathered.extend(((head.len() + body.len()) as u32).to_le_bytes());
+    pub fn push(&mut self, kind: u8, head: &[u8], body: Bytes) {
+        self.gathered.extend(frame::prefix(kind, head.len() + body.len()));
         self.gathered.extend_from_slice(head);
         if body.len() >= LARGE_PACKET_BYTES && self.takes_piece(body.len()) {
             self.seal_gathered();

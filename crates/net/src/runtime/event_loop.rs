@@ -71,6 +71,7 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
         while let Some(output) = self.machine.poll_output(now) {
             self.links.handle_output(real_now, output);
         }
+        self.links.pass_fronts(|from, front| self.machine.foresee(now, from, front));
         self.links.flush();
     }
 

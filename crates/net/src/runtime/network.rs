@@ -4,7 +4,8 @@ use std::io;
 use std::task::Waker;
 use std::time::Instant;
 
-use scree_mesh::{Input, Output};
+use bytes::Bytes;
+use scree_mesh::{Connection, Foresight, Input, Output};
 
 use crate::Identity;
 
@@ -26,6 +27,9 @@ pub trait Transport: Send + 'static {
     fn receive(&mut self, now: Instant, deliver: impl FnMut(Instant, Input));
 
     fn handle_output(&mut self, now: Instant, output: Output);
+
+    /// After the machine's outputs. `foresee` is [its own](scree_mesh::Machine::foresee).
+    fn pass_fronts(&mut self, _foresee: impl FnMut(Connection, Bytes) -> Option<Foresight>) {}
 
     fn flush(&mut self);
 

@@ -6,8 +6,9 @@ use std::io;
 use std::task::Waker;
 use std::time::Instant;
 
+use bytes::Bytes;
 use scree_base::NodeId;
-use scree_mesh::{Connection, Input, Output, Side, Transmit};
+use scree_mesh::{Connection, Foresight, Input, Output, Side, Transmit};
 
 use crate::peer::bodies::Bodies;
 use crate::peer::buffer_budget::{Bounds, Way};
@@ -126,6 +127,10 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
                 self.peers.hang_up(connection);
             }
         }
+    }
+
+    fn pass_fronts(&mut self, foresee: impl FnMut(Connection, Bytes) -> Option<Foresight>) {
+        self.quic.pass_fronts(&mut self.peers, foresee);
     }
 
     fn flush(&mut self) {

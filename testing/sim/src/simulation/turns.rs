@@ -148,7 +148,13 @@ impl<E: Ends> Simulation<E> {
                 wakes.extend(tray.next_output_at().map(|at| (Thread::Links(node), at)));
                 tray.next_input_at()
             }
-            (None, transports) => transports.as_mut().and_then(|transports| transports.flush()),
+            (None, transports) => transports.as_mut().and_then(|transports| {
+                transports.pass_fronts(|from, front| {
+                    charge_frame(node, 0);
+                    machine.foresee(clock, from, front)
+                });
+                transports.flush()
+            }),
         };
         let timeout = machine.poll_timeout().map(|deadline| process.clock.when(deadline));
         let chores = if node.is_relay() { None } else { self.ends.wake_at(node) };

@@ -1,0 +1,30 @@
+//! Where a packet will probably slide, judged by its front while the rest is still on the line.
+//!
+//! It is only a hint for the transport. Custody, books and reports go by the whole packet, and no front counts against
+//! whoever has brought it.
+
+use bytes::Bytes;
+use scree_base::Instant;
+
+use super::Slide;
+use crate::wire::Frame;
+use crate::{Connection, Foresight};
+
+impl Slide {
+    /// Nothing shows yet that the body is true. So a signed header lets one front go on, and only along its graph.
+    pub fn foresee(&mut self, now: Instant, from: Connection, front: Bytes) -> Option<Foresight> {
+        let Frame::Offer { packet, .. } = Frame::decode(front).ok()? else { return None };
+        let header = packet.header.unverified();
+        let forwarding_graph = header.forwarding_graph().filter(|it| !it.is_bulk)?;
+        forwarding_graph.next_hop(from.peer.end(), self.node())?;
+        if !self.seen.is_new(header) || !self.foreseen.is_new(header) || self.forwarder.is_exclusive(now) {
+            return None;
+        }
+        packet.header.verify(&self.charter, &mut self.known_signatures).ok()?;
+        self.foreseen.insert_header(header);
+        let (_, next_hop) = self.lowest_next_hop(now, forwarding_graph, |_| true)?;
+        let to = Some(Connection::dialled(next_hop.to)).filter(|to| self.links.is_up(now, to.peer))?;
+        let to = self.switch.as_ref().map_or(Some(to), |switch| switch.below(to))?;
+        Some(Foresight { to, payload_bytes: header.payload_bytes.min(packet.body.len() as u32) })
+    }
+}
