@@ -23,8 +23,8 @@ use crate::frame::{FrameError, WHOLE};
 
 /// Of the link protocol.
 pub(super) const FIRST_VERSION: u8 = 5;
-const FRONT: u8 = 1;
-pub(super) const REST: u8 = 2;
+pub const FRONT: u8 = 1;
+pub const REST: u8 = 2;
 /// A shorter one would not pay for the check of its signature.
 const FRONT_BYTES_MIN: usize = 16 << 10;
 /// A front whose frame has not followed by then is taken back, so that the neighbour does not seem to hoard it.

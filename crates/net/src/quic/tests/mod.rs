@@ -1,6 +1,7 @@
 //! Two ends over a network in memory, which an adversary controls.
 
 mod cubic;
+mod fronts;
 mod hostile;
 mod lines;
 mod outages;
@@ -217,16 +218,16 @@ impl Pair {
     }
 
     fn on(system: &System) -> Pair {
-        Pair::between(NEAR, system)
+        Pair::between([NEAR, FAR], system)
     }
 
-    fn between(near: NodeId, system: &System) -> Pair {
+    fn between([near, far]: [NodeId; 2], system: &System) -> Pair {
         let key = |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]);
-        let topology = Topology { relays: near.is_relay().into(), links: vec![(near, FAR)] };
+        let topology = Topology { relays: (near.is_relay() || far.is_relay()).into(), links: vec![(near, far)] };
         let root = SecretKey::from_seed([255; 32]);
-        let peers = [near, FAR].map(|node| Peers::on(system.clone(), node));
+        let peers = [near, far].map(|node| Peers::on(system.clone(), node));
         let authority = Authority::new(root.clone(), topology, |node| key(node).public()).unwrap();
-        let [near, far] = [(near, FAR), (FAR, near)].map(|(node, peer)| {
+        let [near, far] = [(near, far), (far, near)].map(|(node, peer)| {
             let charter = authority.charter(node).verify(&root.public().signing).unwrap();
             Quic::on(
                 system.clone(),

@@ -86,7 +86,7 @@ fn a_neighbour_that_waits_for_its_window_is_woken() {
 #[test]
 fn a_caller_that_is_shed_gets_nothing_and_has_no_timer_until_its_term_ends() {
     let (clock, flooder) = (lines::Clock::new(), NodeId::relay(0));
-    let mut pair = Pair::between(flooder, &System::simulated(clock.clone()));
+    let mut pair = Pair::between([flooder, FAR], &System::simulated(clock.clone()));
     let tick = |ms| clock.set(clock.now() + Duration::from_millis(ms));
     pair.near.dial(&mut pair.peers[0], clock.now(), FAR);
     while !pair.peers[1].is_connected(flooder) {
