@@ -1,7 +1,7 @@
 //! Datagrams that wake nobody.
 //!
-//! Much of what a relay gets causes no output: confirmations and acknowledgements only cancel a timer, and the front of a long
-//! frame waits for the rest. It loses nothing by reading them when it next wakes, if it learns when they came. So their sender
+//! Much of what a relay gets are confirmations and acknowledgements, which only cancel a timer. It loses nothing by reading
+//! them when it next wakes, which is at that timer at the latest, if it learns when they came. So their sender
 //! [marks](super::parity::Cut::is_quiet) them, and the kernel puts them into a second socket on the same port, which is
 //! read in every turn. That takes no privilege. It is waited for only while a stream has a gap, which a late one may fill.
 //!

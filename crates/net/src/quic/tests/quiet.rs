@@ -40,31 +40,19 @@ fn a_packet_is_quiet_only_if_all_its_frames_are() {
 }
 
 #[test]
-fn only_the_last_packet_of_a_long_frame_wakes_the_neighbour() {
-    let (mut rig, _) = settled();
-    for bytes in [80_000, 130_000] {
-        rig.pair.send(vec![0; bytes].into());
-        let sent = rig.pair.near.outlet.datagrams.outgoing.iter().filter(|it| it[2..4] != [PROBE_HEAD_BYTES as u8, 0]);
-        let mut marks = Vec::from_iter(sent.map(|it| (&it[..2], Batch { bytes: it, stride: it.len() }.is_quiet())));
-        marks.dedup();
-        let (last, others) = marks.split_last().unwrap();
-        assert!(!last.1 && others.len() == bytes / GROUP_BYTES_MAX && others.iter().all(|it| it.1), "{marks:?}");
-        assert_eq!(rig.run(1000, 0).frame_bytes, bytes);
-    }
-}
-
-#[test]
-fn a_front_that_the_rest_has_overtaken_is_waited_for() {
-    let (mut rig, _) = settled();
-    rig.pair.send(vec![0; 80_000].into());
-    let Pair { near, far, peers: [_, peers], .. } = &mut rig.pair;
-    let is_quiet = |it: &Vec<u8>| Batch { bytes: it, stride: it.len() }.is_quiet();
-    let (front, rest) = near.outlet.datagrams.outgoing.drain(..).partition(is_quiet);
-    let is_heeded = [rest, front].map(|datagrams| {
-        far.outlet.datagrams.incoming = datagrams;
-        far.receive(peers, rig.clock.now());
-        far.flush(peers);
-        far.outlet.datagrams.heeds_quiet
+fn a_quiet_packet_that_another_has_overtaken_is_waited_for() {
+    let (mut rig, call) = settled();
+    let Pair { near, far, peers: [near_peers, far_peers], .. } = &mut rig.pair;
+    let [early, late] = [true, false].map(|is_quiet| {
+        far.send(far_peers, call, Transmit { head: vec![0; 300].into(), is_quiet, ..Transmit::default() });
+        far.flush(far_peers);
+        mem::take(&mut far.outlet.datagrams.outgoing)
+    });
+    let is_heeded = [late, early].map(|datagrams| {
+        near.outlet.datagrams.incoming = datagrams;
+        near.receive(near_peers, rig.clock.now());
+        near.flush(near_peers);
+        near.outlet.datagrams.heeds_quiet
     });
     assert_eq!(is_heeded, [true, false]);
 }
