@@ -42,3 +42,17 @@ c8e918b0 and then 06839f46, in turn on an otherwise idle virtual machine of 32 c
 | `field` | 84.1, 88.4 | 76.1, 76.9 | 94.8, 76.1 |
 
 **The aim of 120 ms among flooders is missed** on two seeds. Both builds take 23 to 23.5 cores there, the flooders' included.
+
+## What the victims still did
+
+Each turn of the honest relays was counted by its cause, in one real run of `field --attack flood` before and one after, on 16 cores of a crowded machine.
+
+| Cause | Before | After | Change |
+|---|---|---|---|
+| Timers of QUIC | 6,700 turns a second. Those that only sent took 0.3 cores | 2,600 | A victim repeated its pongs to a caller whose acknowledgements it had the kernel drop. A shed session now stands still |
+| Bursts of pings | 3,700 | 3,950 | None. They come on links that are in use, or at the end of a term |
+| Handshakes | 630 | 660 | None here, since these flooders call seldom. One that repeats first packets now gets under 3 handshakes a second in place of 20, by a unit test |
+
+The honest relays took 4.3 and then 4.1 cores, of which the stream is about a third, and the flooders 6.5 to 7. The p99 was 231 and 158 ms, but the second run also has [cut-through](cut-through.md) and a changed router.
+**So a flood still costs its victims about half of what it costs its senders, and 120 ms is not shown.**
+A term that grows was rejected: a relay that is healed over the same connection would be shut out for as long.

@@ -99,11 +99,11 @@ impl Bench {
     }
 
     fn inject(&mut self, serial: u64) {
-        let packet = self.packet(serial);
+        let packet = self.packet(serial, 1);
         self.ends[0].hold(self.now, packet, None);
     }
 
-    fn packet(&self, serial: u64) -> VerifiedPacket {
+    fn packet(&self, serial: u64, payload_bytes: u32) -> VerifiedPacket {
         let next_hop =
             |(from, to, ms): (_, _, u32)| NextHop { from, to, allowance: Micros(5000), elevation: Micros(ms * 1000) };
         let (rtt, slack, margin) = (Micros(16_000), Micros(1000), Micros(200_000));
@@ -125,7 +125,7 @@ impl Bench {
             course,
             body_hash,
             proof_hash: [0; 16],
-            payload_bytes: 1,
+            payload_bytes,
         };
         VerifiedPacket::sign(&sender.key, header, body)
     }
@@ -253,16 +253,19 @@ fn a_relay_keeps_what_it_has_signed_for_when_its_only_connection_onward_is_dropp
 #[test]
 fn a_signed_header_lets_one_front_go_on_and_a_false_front_harms_neither_its_link_nor_the_packet() {
     let mut bench = Bench::run(Middle::Healthy);
-    let [old, new] = [1, PACKETS + 1].map(|serial| bench.packet(serial).packet().clone());
+    let [old, new] = [1, PACKETS + 1].map(|serial| bench.packet(serial, BODY_BYTES as u32).packet().clone());
+    let probe = bench.packet(PACKETS + 2, 0).packet().clone();
     let mut forged = new.clone();
-    forged.header = new.header.with_header(Header { payload_bytes: 2, ..new.header.unverified().clone() });
+    forged.header = new.header.with_header(Header { payload_bytes: u32::MAX, ..new.header.unverified().clone() });
     let upstream_incarnation = bench.ends[0].ledger.incarnation();
-    let tries = [(R[0], &old), (R[0], &forged), (R[2], &new), (R[0], &new), (R[0], &new)].map(|(peer, packet)| {
-        let head = Frame::Offer { upstream_incarnation, patience: Micros(0), packet: packet.clone() }.encode().head;
-        let front = [&head[..], &[0xbd; BODY_BYTES / 2]].concat().into();
-        bench.relays[1].foresee(bench.now, Connection { peer, side: CALL }, front).map(|foresight| foresight.to)
-    });
-    assert_eq!(tries, [None, None, None, Some(Connection::dialled(R[2])), None]);
+    let tries = [(R[0], &old), (R[0], &probe), (R[0], &forged), (R[2], &new), (R[0], &new), (R[0], &new)].map(
+        |(peer, packet)| {
+            let head = Frame::Offer { upstream_incarnation, patience: Micros(0), packet: packet.clone() }.encode().head;
+            let front = [&head[..], &[0xbd; BODY_BYTES / 2]].concat().into();
+            bench.relays[1].foresee(bench.now, Connection { peer, side: CALL }, front).map(|foresight| foresight.to)
+        },
+    );
+    assert_eq!(tries, [None, None, None, None, Some(Connection::dialled(R[2])), None]);
     assert!(bench.relays[1].poll_output(bench.now).is_none());
     bench.inject(PACKETS + 1);
     (0..100).for_each(|_| bench.step());

@@ -5,6 +5,7 @@ use scree_base::{
     Authority, Certificate, Charter, Incarnation, NodeId, PublicKey, SecretKey, Signed, Topology, Verified,
 };
 use scree_mesh::Transmit;
+use scree_mesh::limits::PACKET_WEIGHT_BYTES_MIN;
 use scree_mesh::wire::{Course, ForwardingGraph, Header, Micros, NextHop, Packet, Proof, VerifiedPacket};
 
 const ROOT_SEED: [u8; 32] = [255; 32];
@@ -57,7 +58,9 @@ impl Cast {
         body: Bytes,
     ) -> Packet {
         let (body_hash, proof_hash) = (blake3::hash(&body).into(), PROOF.hash());
-        let header = Header { origin, incarnation, serial, course, body_hash, proof_hash, payload_bytes: 0 };
+        // Only a long packet has payload, so that its front may go ahead.
+        let payload_bytes = body.len().saturating_sub(PACKET_WEIGHT_BYTES_MIN) as u32;
+        let header = Header { origin, incarnation, serial, course, body_hash, proof_hash, payload_bytes };
         VerifiedPacket::sign(self.key(origin), header, body).packet().clone()
     }
 }

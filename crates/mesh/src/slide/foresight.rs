@@ -11,11 +11,13 @@ use crate::wire::Frame;
 use crate::{Connection, Foresight};
 
 impl Slide {
-    /// Nothing shows yet that the body is true. So a signed header lets one front go on, and only along its graph.
+    /// Nothing shows yet that the body is true. So a signed header lets one front go on, only along its graph, and no
+    /// longer than the payload that it states. Or a probe could be blown up to fill a narrow link.
     pub fn foresee(&mut self, now: Instant, from: Connection, front: Bytes) -> Option<Foresight> {
         let Frame::Offer { packet, .. } = Frame::decode(front).ok()? else { return None };
         let header = packet.header.unverified();
         let forwarding_graph = header.forwarding_graph().filter(|it| !it.is_bulk)?;
+        let payload_bytes = Some(packet.body.len() as u32).filter(|&bytes| bytes <= header.payload_bytes)?;
         forwarding_graph.next_hop(from.peer.end(), self.node())?;
         if !self.seen.is_new(header) || !self.foreseen.is_new(header) || self.forwarder.is_exclusive(now) {
             return None;
@@ -25,6 +27,6 @@ impl Slide {
         let (_, next_hop) = self.lowest_next_hop(now, forwarding_graph, |_| true)?;
         let to = Some(Connection::dialled(next_hop.to)).filter(|to| self.links.is_up(now, to.peer))?;
         let to = self.switch.as_ref().map_or(Some(to), |switch| switch.below(to))?;
-        Some(Foresight { to, payload_bytes: header.payload_bytes.min(packet.body.len() as u32) })
+        Some(Foresight { to, payload_bytes })
     }
 }

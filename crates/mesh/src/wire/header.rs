@@ -15,7 +15,7 @@ pub struct Header {
     pub course: Course,
     pub body_hash: [u8; 32],
     pub proof_hash: [u8; 16],
-    /// For traffic statistics only.
+    /// For traffic statistics. It also bounds the front that a relay passes on before it has checked the body.
     pub payload_bytes: u32,
 }
 

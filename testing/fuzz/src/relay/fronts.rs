@@ -34,6 +34,11 @@ enum Act<'a> {
 
 /// A front goes on only under a true header, once, and along its graph. It causes nothing else, and spoils nothing.
 pub fn run(input: &[u8]) {
+    play(input);
+}
+
+/// Returns how many fronts have gone on.
+fn play(input: &[u8]) -> usize {
     let (mut bench, mut readers, mut foreseen) = (Bench::new(), BTreeMap::new(), BTreeSet::<PacketId>::new());
     for (peer, act) in steps::<(u8, Act)>(input) {
         let peer: NodeId = HOSTILE[usize::from(peer) % HOSTILE.len()];
@@ -78,6 +83,7 @@ pub fn run(input: &[u8]) {
         }
     }
     bench.finish();
+    foreseen.len()
 }
 
 /// One of the stock's long packets, as a front and its rest.
@@ -99,4 +105,20 @@ fn cut_offer(packet: u16, share: u8) -> (Vec<u8>, Vec<u8>) {
 fn record(kind: u8, parts: &[&[u8]]) -> Vec<u8> {
     let bytes = parts.concat();
     [&(bytes.len() as u32).to_le_bytes()[..3], &[kind], &bytes].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_seed_gets_a_front_passed_on_and_no_change_of_it_finds_a_bug() {
+        let seed = seeds().remove(0);
+        assert_eq!(play(&seed), 1);
+        for bit in 0..8 * seed.len() {
+            let mut input = seed.clone();
+            input[bit / 8] ^= 1 << (bit % 8);
+            run(&[input, seed.clone()].concat());
+        }
+    }
 }
