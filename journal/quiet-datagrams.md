@@ -50,5 +50,5 @@ Page faults stayed at about 28,000 a second, some 0.1 cores.
 
 ## What is left
 
-A hand-over of 80 KB takes about 700 µs of relays' CPU in the lab, with its reports and acknowledgements. Cryptography is about 120 of those, the lab 130 and the kernel 150. The rest is cold code.
+By reckoning from these, a hand-over of 80 KB takes about 700 µs of relays' CPU in the lab, with its reports and acknowledgements. Cryptography is about 120 of those, the lab 130 and the kernel 150. The rest is cold code.
 So only fewer hand-overs, and fewer relays in use, can bring a large gain. On a real network a shard's datagrams may also wake a relay several times. The kernel could tell from their headers which cannot complete a group; that was not tried.
