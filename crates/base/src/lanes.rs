@@ -21,6 +21,8 @@ pub enum Lane {
 pub struct Flow {
     pub lane: Lane,
     pub number: u8,
+    /// A bulk stream's. It leaves no faster than the path delivers, so that it builds no queue before live items.
+    pub is_paced: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,7 +54,7 @@ struct Queue<T> {
 
 impl From<Lane> for Flow {
     fn from(lane: Lane) -> Flow {
-        Flow { lane, number: 0 }
+        Flow { lane, number: 0, is_paced: false }
     }
 }
 
@@ -62,7 +64,7 @@ impl Lane {
 
 impl<T> Lanes<T> {
     pub fn push(&mut self, flow: impl Into<Flow>, item: T, bytes: usize) {
-        let Flow { lane, number } = flow.into();
+        let Flow { lane, number, .. } = flow.into();
         self.queues[lane].queue_mut(number).push_back((item, bytes));
     }
 
@@ -180,7 +182,7 @@ mod tests {
     fn the_flows_of_a_lane_get_equal_bytes_whatever_the_sizes_and_whatever_went_before() {
         let (mut lanes, sizes) = (Lanes::default(), [10, 300, 1000]);
         let push = |lanes: &mut Lanes<usize>, number: usize, count| {
-            let flow = Flow { lane: Lane::Live, number: number as u8 };
+            let flow = Flow { number: number as u8, ..Lane::Live.into() };
             (0..count).for_each(|_| lanes.push(flow, number, sizes[number]));
         };
         push(&mut lanes, 2, 1000);

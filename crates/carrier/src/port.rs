@@ -28,7 +28,8 @@ impl Port {
 
     /// `class` is the lane for all but the stream's backfills.
     pub(crate) const fn new(index: u8, badge: Option<Badge>, class: Lane) -> Port {
-        let flows = [Flow { lane: class, number: 2 * index }, Flow { lane: Lane::Bulk, number: 2 * index + 1 }];
+        let own = Flow { lane: class, number: 2 * index, is_paced: matches!(class, Lane::Bulk) };
+        let flows = [own, Flow { lane: Lane::Bulk, number: own.number + 1, ..own }];
         Port { badge, flows: PerLane(flows), streams: 1 }
     }
 

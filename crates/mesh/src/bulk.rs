@@ -1,4 +1,4 @@
-//! Holds bulk back from the outbox, once it has kept live items waiting.
+//! Holds backfills back from the outbox, once they have kept live items waiting. Bulk streams have the pacer instead.
 //!
 //! The routers search and send as hard as they are offered data, so until then they are offered all of it. But what has
 //! left keeps its place ahead of later live items. So bulk that was recalled starts slowly, and is never offered at more
@@ -7,6 +7,7 @@
 use scree_base::{Flow, Rope, Turns};
 
 use crate::limits::BULK_WINDOW_BYTES_MIN;
+use crate::parts::{PREFIX_BYTES, Part, Prefix, cut};
 
 /// An item that has no place in the outbox's run yet.
 #[derive(Debug)]
@@ -14,8 +15,16 @@ pub struct Load {
     pub flow: Flow,
     pub bytes: Rope,
     pub payload_bytes: u32,
+    pub kind: Kind,
+}
+
+#[derive(Debug)]
+pub enum Kind {
+    Item,
     /// Of these only a flow's newest matters. They are never held back.
-    pub is_status: bool,
+    Status,
+    /// The last keeps the whole item, in case that has to take its place anew.
+    Part(Part, Option<Box<Load>>),
 }
 
 #[derive(Debug, Default)]
@@ -27,6 +36,37 @@ pub struct Bulk {
     placed_bytes: usize,
     /// From a recall until all bulk has arrived.
     window_bytes: Option<usize>,
+}
+
+impl Load {
+    pub fn is_status(&self) -> bool {
+        matches!(self.kind, Kind::Status)
+    }
+
+    pub fn prefix(&self) -> Prefix {
+        Prefix { length: self.bytes.len(), part: if let Kind::Part(part, _) = self.kind { Some(part) } else { None } }
+    }
+
+    pub fn run_bytes(&self) -> usize {
+        PREFIX_BYTES + self.bytes.len()
+    }
+
+    pub fn into_parts(self) -> impl Iterator<Item = Load> {
+        let (flow, parts) = (self.flow, cut(self.flow.number, self.bytes.clone()));
+        let (mut left_bytes, mut left_payload_bytes) = (self.bytes.len() as u64, u64::from(self.payload_bytes));
+        let mut whole = Some(Box::new(self));
+        parts.map(move |(part, bytes)| {
+            let payload_bytes = left_payload_bytes * bytes.len() as u64 / left_bytes.max(1);
+            (left_bytes, left_payload_bytes) = (left_bytes - bytes.len() as u64, left_payload_bytes - payload_bytes);
+            let kind = Kind::Part(part, whole.take_if(|_| part.is_last));
+            Load { flow, bytes, payload_bytes: payload_bytes as u32, kind }
+        })
+    }
+
+    /// `None` for a part that is not the last.
+    pub fn into_whole(self) -> Option<Load> {
+        if let Kind::Part(_, whole) = self.kind { whole.map(|whole| *whole) } else { Some(self) }
+    }
 }
 
 impl Bulk {
@@ -58,7 +98,7 @@ impl Bulk {
     /// All that one acknowledgement has completed.
     pub fn handle_delivered(&mut self, bytes: usize) {
         if bytes > 0 {
-            let next = |window: usize| (window + bytes).min(2 * self.placed_bytes).max(BULK_WINDOW_BYTES_MIN);
+            let next = |window| slow_start(window, bytes, self.placed_bytes);
             self.window_bytes = self.window_bytes.filter(|_| self.admitted_bytes + self.held_bytes > bytes).map(next);
             (self.admitted_bytes, self.placed_bytes) = (self.admitted_bytes - bytes, self.placed_bytes - bytes);
         }
@@ -79,6 +119,11 @@ impl Bulk {
     pub fn into_held(mut self) -> impl Iterator<Item = Load> {
         std::iter::from_fn(move || Some(self.held.pop()?.0))
     }
+}
+
+/// The next window, once so many bytes have arrived of those that had been placed.
+pub fn slow_start(window_bytes: usize, bytes: usize, placed_bytes: usize) -> usize {
+    (window_bytes + bytes).min(2 * placed_bytes).max(BULK_WINDOW_BYTES_MIN)
 }
 
 #[cfg(test)]

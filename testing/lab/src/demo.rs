@@ -56,7 +56,7 @@ pub fn show(program: &Path, seconds: u32) -> Result<bool> {
         interrupt: Interrupt::catch()?,
         on_progress: |progress| println!("{progress}"),
     };
-    let report = play.on_this_machine(program)?;
+    let report = play.on_this_machine(program, Default::default())?;
     print!("\n{report}");
     let late = report.seconds.iter().filter(|second| second.is_behind());
     if let Some(behind_s) = late.map(|second| second.behind_s).reduce(f64::max) {

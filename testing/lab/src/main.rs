@@ -86,7 +86,10 @@ fn execute(command: Command) -> Result<bool> {
     let program = std::env::current_exe()?;
     match command {
         Command::Demo { seconds } => demo::show(&program, seconds),
-        Command::Run(args) => args.play(|play| play.on_this_machine(&program)),
+        Command::Run(args) => args.play(|play| {
+            let extras = scree_node::input::TOPOLOGY.read_json(&args.workload.join(scree_faults::TOPOLOGY_FILE))?;
+            play.on_this_machine(&program, extras)
+        }),
         Command::Conduct { args, hosts } => args.play(|play| play.across(&hosts)),
         Command::Host(args) => share::serve(&args).map(|()| true),
         Command::Draw(args) => draw::write(&args).map(|()| true),

@@ -1,12 +1,13 @@
 //! Streams beside `main`, and in the other direction. Each has its own producers and readers, who judge it alone.
 
 use rayon::prelude::*;
-use scree_base::{Lane, NodeId};
-use scree_faults::{Due, Fault, Layout, Load, Members, Recipe};
+use scree_base::{Lane, NodeId, Topology};
+use scree_faults::{Due, Fault, Layout, Links, Load, Members, Recipe, Shape, Workload};
 use scree_sim::campaign::group_chaos;
 use scree_sim::{Ends, Options, Plan, Reversed, Simulation, Streams, ThreeStreams};
 use scree_stream::Stop;
 
+const SITES: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
 const COMMAND_BYTES: u32 = 100;
 const FILE_BYTES: u32 = 16 << 10;
 
@@ -57,10 +58,122 @@ fn commands_pass_bulk_streams_which_share_the_rest_of_a_line() {
     let mut simulation = Simulation::<Streams<Files>>::new(workload, Options::new(1));
     assert_eq!(simulation.run(0.0).violations, [""; 0]);
     let (bytes, waits) = simulation.ends().saved("main");
-    assert!(bytes > 1300 * u64::from(COMMAND_BYTES) && waits.wait_max_ms < 1000.0, "{bytes} {waits:?}");
+    assert!(bytes > 1300 * u64::from(COMMAND_BYTES) && waits.wait_max_ms < 120.0, "{bytes} {waits:?}");
     let [few, many] = ["few", "many"].map(|name| simulation.ends().saved(name).0 as f64 * 8e-6 / seconds);
     assert!(few + many > mbit_s / 2.0 && (0.9..1.1).contains(&(few / many)), "{few} {many}");
     assert_eq!(simulation.survey().unwrap().traffic.guaranteed, 0);
+}
+
+/// Commands go on `main`, and large messages on the bulk stream with that number.
+struct Beside<const WAY: usize>;
+
+const ALONG: usize = 1;
+const AGAINST: usize = 2;
+
+impl<const WAY: usize> Plan for Beside<WAY> {
+    const STREAMS: &[(&str, NodeId, Lane)] = &[
+        ("main", NodeId::SENDER, Lane::Live),
+        ("along", NodeId::SENDER, Lane::Bulk),
+        ("against", NodeId::RECEIVER, Lane::Bulk),
+    ];
+
+    fn stream_of(due: Due) -> usize {
+        if due.bytes == COMMAND_BYTES { 0 } else { WAY }
+    }
+}
+
+/// Three relays join the sites in a round trip of 36 ms. Files come at 2.6 times `mbit_s`, and commands at that rate.
+fn star(seconds: f64, mbit_s: f64, commands_per_s: f64, link_mbit_s: Option<f64>) -> Workload {
+    let sizes = vec![(COMMAND_BYTES, commands_per_s), (FILE_BYTES, 20.0 * mbit_s)];
+    let rate = commands_per_s + 20.0 * mbit_s;
+    let load = Load { sizes, producers: 8, window: Some(1000), ..Load::steady(seconds, rate) };
+    let links = (0..3).flat_map(|number| SITES.map(|site| (site, NodeId::relay(number)))).collect();
+    let mut workload = Workload::new(Topology { relays: 3, links }, load);
+    let shape = Shape { delay_ms: 9.0, mbit_s: link_mbit_s, ..Shape::default() };
+    workload.add(0.0, Fault::Shape { links: Links::All, shape });
+    if link_mbit_s.is_none() {
+        workload.add(0.0, Fault::Line { nodes: SITES.into(), mbit_s: Some(mbit_s) });
+    }
+    workload
+}
+
+fn play<P: Plan>(workload: Workload, options: Options) -> Simulation<Streams<P>> {
+    let mut simulation = Simulation::new(workload, options);
+    assert_eq!(simulation.run(0.0).violations, [""; 0]);
+    simulation
+}
+
+fn saved_mbit_s<P: Plan>(simulation: &Simulation<Streams<P>>, name: &str) -> f64 {
+    simulation.ends().saved(name).0 as f64 * 8e-6 / simulation.seconds()
+}
+
+fn assert_commands_pass<const WAY: usize>(name: &str, mbit_s: f64) {
+    let [both, alone] = [100.0, 0.01].map(|rate| play::<Beside<WAY>>(star(8.0, mbit_s, rate, None), Options::new(1)));
+    let (waits, rate) = (both.ends().saved("main").1, saved_mbit_s(&both, name));
+    assert!(waits.wait_p99_ms < 36.0 + 50.0, "{name}, {mbit_s} Mbit/s: {waits:?}");
+    assert!(rate > 0.8 * saved_mbit_s(&alone, name) && rate > 0.6 * mbit_s, "{name}: {rate} of {mbit_s} Mbit/s");
+}
+
+#[test]
+fn greedy_bulk_either_way_adds_little_to_a_command_and_keeps_its_rate() {
+    [20.0, 100.0].into_par_iter().for_each(|mbit_s| {
+        assert_commands_pass::<ALONG>("along", mbit_s);
+        assert_commands_pass::<AGAINST>("against", mbit_s);
+    });
+}
+
+/// For longer than the router's first whole turn.
+#[test]
+fn bulk_that_fills_a_line_never_costs_the_router_its_turn() {
+    let simulation = play::<Beside<ALONG>>(star(170.0, 10.0, 20.0, None), Options::new(1));
+    assert_eq!(simulation.survey().unwrap().traffic.guaranteed, 0);
+    assert!(saved_mbit_s(&simulation, "along") > 6.0);
+}
+
+/// Corrupt relays could be posing as these narrow links, and only the other layers would find a wider path.
+#[test]
+fn bulk_that_is_held_back_by_relays_alone_has_the_other_layers_tried() {
+    let simulation = play::<Beside<ALONG>>(star(80.0, 5.0, 20.0, Some(2.0)), Options::new(1));
+    assert!(simulation.survey().unwrap().traffic.guaranteed > 0);
+}
+
+/// The backlog of bulk soon takes half a minute.
+#[test]
+fn commands_pass_the_backlog_in_the_scheduled_mode() {
+    let mut options = Options::new(1);
+    options.settings.fast_router = false;
+    let simulation = play::<Beside<ALONG>>(star(30.0, 5.0, 20.0, None), options);
+    let ((bytes, waits), rate) = (simulation.ends().saved("main"), saved_mbit_s(&simulation, "along"));
+    assert!(
+        bytes > 500 * u64::from(COMMAND_BYTES) && waits.wait_max_ms < 3000.0 && rate > 1.0,
+        "{bytes} {waits:?} {rate}"
+    );
+}
+
+/// Files are spread over two live streams and two bulk ones, and each is offered more than the line has.
+struct AllGreedy;
+
+impl Plan for AllGreedy {
+    const STREAMS: &[(&str, NodeId, Lane)] = &[
+        ("main", NodeId::SENDER, Lane::Live),
+        ("control", NodeId::SENDER, Lane::Live),
+        ("history", NodeId::SENDER, Lane::Bulk),
+        ("archive", NodeId::SENDER, Lane::Bulk),
+    ];
+}
+
+#[test]
+fn each_stream_gets_its_share_when_all_are_greedy() {
+    let mut workload = star(30.0, 20.0, 0.01, None);
+    workload.load.rate[0].1 *= 2.0;
+    let simulation = play::<AllGreedy>(workload, Options::new(1));
+    let rates = ["main", "control", "history", "archive"].map(|name| saved_mbit_s(&simulation, name));
+    let all = rates.iter().sum::<f64>();
+    let is_owed = |(rate, share): (&f64, f64)| *rate > 0.95 * all * share / 2.0;
+    assert!(
+        all > 20.0 / 3.0 && rates.iter().zip([2.0 / 3.0, 2.0 / 3.0, 1.0 / 9.0, 1.0 / 9.0]).all(is_owed),
+        "{rates:?}"
+    );
 }
 
 /// Its machines would take on any stream that they heard.

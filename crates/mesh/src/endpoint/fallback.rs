@@ -111,8 +111,9 @@ impl MeshEndpoint {
             &mut self.fallback;
         *active_since = if is_active { *active_since } else { now };
         round_trip.set_flooding(self.flooding.source.rtt_min());
+        let is_fair = self.fair_rate.poll_met(now, self.delivered_bytes, self.router.line(), &self.slide.charter);
         let progress = Progress {
-            end: self.outbox.end(),
+            end: self.outbox.end() + if is_fair { 0 } else { self.outbox.paced_bytes() as u64 },
             through: self.outbox.through(),
             partial_bytes: self.outbox.through().saturating_sub(self.outbox.cumulative_ack()),
             delivered_bytes: self.delivered_bytes,

@@ -13,7 +13,8 @@ use super::arrivals::{ArrivalLog, Arrivals};
 use super::seal::{Envelope, Ticket};
 use super::shards::Shards;
 use crate::erasure::Shard;
-use crate::outbox::{LENGTH_BYTES, length};
+use crate::outbox::length;
+use crate::parts::{Joiner, PREFIX_BYTES, Prefix};
 
 /// One for the far end, and one for a copy of it that has not been fenced yet.
 const ASSEMBLIES_MAX: usize = 2;
@@ -35,8 +36,9 @@ pub struct Assembly {
     ticket: Ticket,
     /// The bytes just before `through` that are not yet a whole item.
     partial: Rope,
-    /// Of the item that they begin, once its prefix has been taken off.
-    length: Option<usize>,
+    /// Of the item that they begin, once that has been taken off.
+    prefix: Option<Prefix>,
+    joiner: Joiner,
     through: u64,
     ahead: BTreeMap<u64, Bytes>,
     /// What that covers.
@@ -61,12 +63,13 @@ impl Inbox {
             self.open_ticket = ticket.next();
             self.assemblies.retain(|assembly| assembly.incarnation != incarnation);
             self.assemblies.make_contiguous().sort_by_key(|assembly| Some(assembly.incarnation) != partner);
-            let (partial, length, through, ahead, covered, shards, log) = Default::default();
+            let (partial, prefix, joiner, through, ahead, covered, shards, log) = Default::default();
             self.assemblies.push_front(Assembly {
                 incarnation,
                 ticket,
                 partial,
-                length,
+                prefix,
+                joiner,
                 through,
                 ahead,
                 covered,
@@ -107,7 +110,7 @@ impl Assembly {
     pub fn insert(&mut self, envelope: &Envelope, data: Bytes) -> bool {
         let before = self.through;
         if envelope.cumulative_ack > self.through {
-            (self.partial, self.length) = Default::default();
+            (self.partial, self.prefix, self.joiner) = Default::default();
             self.through = envelope.cumulative_ack;
         }
         match envelope.shard {
@@ -126,10 +129,16 @@ impl Assembly {
     }
 
     pub fn poll_item(&mut self) -> Option<Rope> {
-        if self.length.is_none() {
-            self.length = Some(self.partial.split_to(LENGTH_BYTES)?.join().get_u32_le() as usize);
+        loop {
+            if self.prefix.is_none() {
+                self.prefix = Some(Prefix::decode(self.partial.split_to(PREFIX_BYTES)?.join().get_u32_le()));
+            }
+            let bytes = self.partial.split_to(self.prefix?.length)?;
+            let Some(part) = self.prefix.take()?.part else { return Some(bytes) };
+            if let Some(item) = self.joiner.push(part, &bytes) {
+                return Some(item);
+            }
         }
-        self.partial.split_to(self.length?).inspect(|_| self.length = None)
     }
 
     fn has(&self, pieces: &[Range<u64>]) -> bool {
@@ -173,6 +182,7 @@ mod tests {
     use proptest::prelude::*;
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha20Rng;
+    use scree_base::{Flow, Instant, Lane};
 
     use super::*;
     use crate::erasure::{Code, width};
@@ -326,6 +336,41 @@ mod tests {
                 outbox.handle_ack(range);
             }
             prop_assert_eq!(output, items);
+        }
+    }
+
+    proptest! {
+        /// The run is given up at any point, or the far end loses its buffer. Items may then come twice or never.
+        #[test]
+        fn parts_make_only_whole_items_of_their_own_flow(seed: u64, loses_buffer: bool) {
+            let mut rng = ChaCha20Rng::seed_from_u64(seed);
+            let (mut outbox, mut inbox, incarnation) = (Outbox::default(), Inbox::new(&mut rng), Incarnation::draw(&mut rng));
+            let mut items = Vec::new();
+            for number in (0..3).cycle().take(12) {
+                let item: Bytes = (0..rng.random_range(16..30_000)).map(|_| rng.random::<u8>()).collect();
+                outbox.push_in(Flow { lane: Lane::Bulk, number, is_paced: number > 0 }, item.clone().into(), 0);
+                items.push(item);
+            }
+            let (mut ticket, mut output) = (inbox.standing(incarnation).0, Vec::new());
+            while outbox.unacked_bytes() > 0 {
+                outbox.pace(Instant::START, false);
+                let range = outbox.take_unsent(rng.random_range(1..20_000), 0).remove(0);
+                let (pieces, data) = (vec![(range.start, length(&range) as u32)], outbox.slice(&range).0.join());
+                let assembly = inbox.admit((incarnation, Some(ticket)), None).unwrap();
+                assembly.insert(&envelope(outbox.cumulative_ack(), pieces), data);
+                output.extend(std::iter::from_fn(|| assembly.poll_item()).map(Rope::join));
+                match rng.random_range(0..20) {
+                    0 => outbox.requeue(),
+                    1 if loses_buffer => {
+                        ticket = ticket.next();
+                        outbox.rewind();
+                    }
+                    _ => _ = outbox.handle_ack(range),
+                }
+            }
+            let indices = output.iter().map(|item| items.iter().position(|it| it == item).unwrap()).unique().collect_vec();
+            prop_assert!(loses_buffer || indices.len() == items.len());
+            prop_assert!((0..3).all(|number| indices.iter().filter(|&index| index % 3 == number).is_sorted()));
         }
     }
 

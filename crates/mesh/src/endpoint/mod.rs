@@ -3,6 +3,7 @@
 mod acks;
 mod arrivals;
 mod auditor;
+mod fair_rate;
 mod fallback;
 mod flooding;
 mod flow_statuses;
@@ -29,6 +30,7 @@ use std::time::Duration;
 use acks::Acks;
 use auditor::Auditor;
 use bytes::Bytes;
+use fair_rate::FairRate;
 use fallback::Fallback;
 use flooding::Flooding;
 use flow_statuses::FlowStatuses;
@@ -89,6 +91,7 @@ pub struct MeshEndpoint {
 
     outbox: Outbox,
     narrowing: Narrowing,
+    fair_rate: FairRate,
     session: u16,
     status: Status,
     flow_statuses: FlowStatuses,
@@ -177,6 +180,7 @@ impl MeshEndpoint {
             frames_at: BTreeMap::new(),
             outbox: Outbox::default(),
             narrowing: Narrowing::default(),
+            fair_rate: FairRate::default(),
             session: 0,
             status: Status::default(),
             flow_statuses: FlowStatuses::default(),
@@ -314,6 +318,7 @@ impl Machine for MeshEndpoint {
             return self.slide.poll_output(now);
         }
         self.slide.poll_output(now).or_else(|| {
+            self.outbox.pace(now, self.layer() == Layer::Fast);
             self.send_beacon(now);
             self.send_acks(now);
             self.send_cumulative_acks(now);

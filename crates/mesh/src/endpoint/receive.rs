@@ -204,6 +204,7 @@ impl MeshEndpoint {
             self.handle_status(now, incarnation, ack.status);
         }
         self.router.handle_far_line(serial, ack.line);
+        self.fair_rate.far_line = ack.line;
         Some(delivered)
     }
 

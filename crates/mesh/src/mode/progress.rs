@@ -14,7 +14,7 @@ pub const MARK_INTERVAL: Duration = Duration::from_millis(250);
 /// All that the turns go by. Only the far end's acknowledgements and beacons move it on.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
-    /// The data up to here has been handed to the endpoint.
+    /// The data up to here has been handed to the endpoint, less the paced bulk that has its fair rate.
     pub end: u64,
     /// All data up to here has arrived, or was given up.
     pub through: u64,
@@ -91,7 +91,7 @@ impl Monitor {
         Step {
             now,
             length,
-            offered_bytes: progress.end - earlier.end,
+            offered_bytes: progress.end.saturating_sub(earlier.end),
             delivered_bytes: progress.delivered_bytes - earlier.delivered_bytes,
             flooded_bytes: progress.flooded_bytes - earlier.flooded_bytes,
             advance_bytes: through(progress).saturating_sub(through(earlier)),

@@ -1,11 +1,12 @@
 //! Several flows in one outbox. Each item is one letter, repeated.
 
 use super::*;
+use crate::parts::PREFIX_BYTES;
 
-const A: Flow = Flow { lane: Lane::Live, number: 0 };
-const B: Flow = Flow { lane: Lane::Live, number: 1 };
-const C: Flow = Flow { lane: Lane::Bulk, number: 1 };
-const D: Flow = Flow { lane: Lane::Bulk, number: 2 };
+const A: Flow = Flow { lane: Lane::Live, number: 0, is_paced: false };
+const B: Flow = Flow { lane: Lane::Live, number: 1, is_paced: false };
+const C: Flow = Flow { lane: Lane::Bulk, number: 1, is_paced: false };
+const D: Flow = Flow { lane: Lane::Bulk, number: 2, is_paced: false };
 
 fn push(outbox: &mut Outbox, flow: Flow, letters: &str, bytes: usize) {
     letters.bytes().for_each(|letter| outbox.push_in(flow, vec![letter; bytes].into(), 0));
@@ -35,8 +36,8 @@ fn letters(outbox: &mut Outbox) -> String {
 fn flows_take_turns_by_bytes_also_when_bulk_is_held_back() {
     for ([large, small], is_recalled) in [([A, B], false), ([C, D], false), ([C, D], true)] {
         let mut outbox = Outbox::default();
-        push(&mut outbox, large, &"A".repeat(20), 40_000 - LENGTH_BYTES);
-        push(&mut outbox, small, &"a".repeat(40), 20_000 - LENGTH_BYTES);
+        push(&mut outbox, large, &"A".repeat(20), 40_000 - PREFIX_BYTES);
+        push(&mut outbox, small, &"a".repeat(40), 20_000 - PREFIX_BYTES);
         if is_recalled {
             outbox.requeue();
         }

@@ -13,7 +13,7 @@ use super::{Play, Report};
 use crate::hosts::{Coordinator, HostList, Hosts, Secret};
 use crate::injector::{Client, Control, Local};
 use crate::launcher::Service;
-use crate::{Mesh, Retention};
+use crate::{Extras, Mesh, Retention};
 
 /// A fresh mesh, however it was started.
 pub struct Target<'a> {
@@ -33,8 +33,8 @@ impl Target<'_> {
 
 impl Play<'_> {
     /// `program` is the `scree-lab` binary. The mesh lives in a temporary folder, where each member keeps the stream,
-    /// or its last `keep_bytes`.
-    pub fn on_this_machine(&self, program: &Path) -> Result<Report> {
+    /// or its last `keep_bytes`. The load goes on `main`, and any further streams are left to other clients.
+    pub fn on_this_machine(&self, program: &Path, extras: Extras) -> Result<Report> {
         let dir =
             tempfile::Builder::new().prefix("scree-lab-").tempdir().context("cannot make a folder for the mesh")?;
         let retention = Retention { window: self.workload.load.window(), keep_bytes: self.keep_bytes };
@@ -46,7 +46,7 @@ impl Play<'_> {
             self.workload.members,
             dir.path(),
             &retention,
-            crate::launcher::Extras { mesh: settings, ..Default::default() },
+            Extras { mesh: settings, ..extras },
             false,
         )?;
         let addresses = &mesh.addresses;

@@ -1,0 +1,211 @@
+//! Lets bulk streams into the outbox's run no faster than the path delivers them.
+//!
+//! A live item passes all that has not left. What has left stands before it in the line's queue, and in the run if it is
+//! lost there. So the parts under way are held to what the path delivers in a round trip and a short wait, which fills a
+//! line and never overflows it. Waits run from admission to acknowledgement, so they cover every queue on the way.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use scree_base::{Flow, Instant, Turns};
+
+use crate::bulk::{Load, slow_start};
+use crate::limits::{BULK_WINDOW_BYTES_MIN, PACED_FLOOR_DIVISOR};
+
+/// The queue that it aims at: this long, or this share of the round trip. That is also how fast the window can grow.
+const QUEUE_MIN: Duration = Duration::from_millis(10);
+const QUEUE_SHARE: f64 = 0.25;
+/// In the last round of each cycle only this share of the path is filled, to see the round trip without the queue.
+const CYCLE_ROUNDS: u32 = 24;
+const DRAINED_SHARE: f64 = 0.75;
+/// A rate counts for so many rounds, so one that a loss has held up does not shrink the window.
+const RATE_ROUNDS: usize = 4;
+
+#[derive(Debug, Default)]
+pub struct Pacer {
+    held: Turns<Load>,
+    held_bytes: usize,
+    /// In the outbox, and the part of that which has begun to leave.
+    admitted_bytes: usize,
+    placed_bytes: usize,
+    /// In all.
+    delivered_bytes: u64,
+    window_bytes: usize,
+    /// Oldest first.
+    admissions: VecDeque<Admission>,
+    path: Path,
+}
+
+#[derive(Debug)]
+struct Admission {
+    at: Instant,
+    /// It has arrived once so much is delivered.
+    end: u64,
+    /// What was under way, with this.
+    flying_bytes: usize,
+    /// More was waiting, so its rate is not merely the user's.
+    is_limited: bool,
+}
+
+/// What the path has shown, by rounds. One ends when something arrives that was admitted during it.
+#[derive(Debug, Default)]
+struct Path {
+    round: u32,
+    round_began_at: Instant,
+    /// The highest of each round, in bytes a second, the newest first.
+    rates: [f64; RATE_ROUNDS],
+    /// The shortest wait in this cycle, and in the last.
+    least: [Option<Duration>; 2],
+}
+
+impl Pacer {
+    pub fn push(&mut self, load: Load) {
+        let bytes = load.run_bytes();
+        self.held_bytes += bytes;
+        self.held.queue_mut(load.flow.number).push_back((load, bytes));
+    }
+
+    /// What may join the run now, beside the other flows' bytes under way. Call it soon after each delivery. Unless it
+    /// `minds_waits`, the parts are only held to twice what the layer that sends has taken.
+    pub fn admit(&mut self, now: Instant, other_bytes: usize, minds_waits: bool) -> Vec<Load> {
+        while let Some(admission) = self.admissions.pop_front_if(|it| it.end <= self.delivered_bytes) {
+            self.path.handle_arrival(now, &admission);
+        }
+        if minds_waits {
+            self.window_bytes = self.window_bytes.min(self.path.window_bytes());
+        }
+        self.window_bytes = self.window_bytes.max(BULK_WINDOW_BYTES_MIN);
+        let mut admitted = Vec::new();
+        while self.admitted_bytes < self.window_bytes.max(other_bytes / PACED_FLOOR_DIVISOR)
+            && let Some((load, bytes)) = self.held.pop()
+        {
+            (self.held_bytes, self.admitted_bytes) = (self.held_bytes - bytes, self.admitted_bytes + bytes);
+            admitted.push(load);
+        }
+        if !admitted.is_empty() {
+            let (end, flying_bytes) = (self.delivered_bytes + self.admitted_bytes as u64, self.admitted_bytes);
+            self.admissions.push_back(Admission { at: now, end, flying_bytes, is_limited: self.held_bytes > 0 });
+        }
+        admitted
+    }
+
+    pub fn handle_placed(&mut self, bytes: usize) {
+        self.placed_bytes += bytes;
+    }
+
+    /// All that one acknowledgement has completed.
+    pub fn handle_delivered(&mut self, bytes: usize) {
+        if bytes > 0 {
+            self.window_bytes = slow_start(self.window_bytes, bytes, self.placed_bytes);
+            (self.admitted_bytes, self.placed_bytes) = (self.admitted_bytes - bytes, self.placed_bytes - bytes);
+            self.delivered_bytes += bytes as u64;
+        }
+    }
+
+    pub fn placed_bytes(&self) -> usize {
+        self.placed_bytes
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    pub fn holds(&self, flow: Flow) -> bool {
+        self.held.queue(flow.number).next().is_some_and(|(load, _)| load.flow == flow)
+    }
+
+    /// Forgets all but the path, and returns what it held.
+    pub fn restart(&mut self) -> impl Iterator<Item = Load> + use<> {
+        let Pacer { mut held, path, .. } = std::mem::take(self);
+        self.path = path;
+        std::iter::from_fn(move || Some(held.pop()?.0))
+    }
+}
+
+impl Path {
+    fn handle_arrival(&mut self, now: Instant, admission: &Admission) {
+        if admission.at >= self.round_began_at && admission.is_limited {
+            (self.round, self.round_began_at) = ((self.round + 1) % CYCLE_ROUNDS, now);
+            self.rates.rotate_right(1);
+            self.rates[0] = 0.0;
+            if self.round == 0 {
+                self.least = [None, self.least[0]];
+            }
+        }
+        let wait = (now - admission.at).max(Duration::from_micros(1));
+        self.rates[0] = self.rates[0].max(admission.flying_bytes as f64 / wait.as_secs_f64());
+        self.least[0] = Some(self.least[0].map_or(wait, |least| least.min(wait)));
+    }
+
+    fn window_bytes(&self) -> usize {
+        let least = self.least.into_iter().flatten().min().unwrap_or_default();
+        let wait = if self.round == CYCLE_ROUNDS - 1 {
+            least.mul_f64(DRAINED_SHARE)
+        } else {
+            least + QUEUE_MIN.max(least.mul_f64(QUEUE_SHARE))
+        };
+        (self.rates.into_iter().fold(0.0, f64::max) * wait.as_secs_f64()) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::Lane;
+
+    use super::*;
+    use crate::outbox::{Outbox, length};
+
+    /// A line with a queue before it, in steps of a millisecond.
+    struct Line {
+        outbox: Outbox,
+        now: Instant,
+        free_at: Instant,
+        under_way: VecDeque<(Instant, std::ops::Range<u64>)>,
+    }
+
+    impl Line {
+        fn with_backlog() -> Line {
+            let (mut outbox, item) = (Outbox::default(), bytes::Bytes::from(vec![0; 128 << 10]));
+            let flow = Flow { is_paced: true, ..Lane::Bulk.into() };
+            (0..4000).for_each(|_| outbox.push_in(flow, item.clone().into(), 0));
+            Line { outbox, now: Instant::START, free_at: Instant::START, under_way: VecDeque::new() }
+        }
+
+        /// The share of the line that was used, and the longest queue in milliseconds, in the second half of 10 s.
+        fn play(&mut self, mbit_s: f64, round_trip_ms: u64, minds_waits: bool) -> (f64, u128) {
+            let (mut bytes, mut longest) = (0, Duration::ZERO);
+            for ms in 0..10_000 {
+                (bytes, longest) = if ms == 5000 { Default::default() } else { (bytes, longest) };
+                self.now += Duration::from_millis(1);
+                while let Some((_, range)) = self.under_way.pop_front_if(|(at, _)| *at <= self.now) {
+                    bytes += self.outbox.handle_ack(range);
+                }
+                self.outbox.pace(self.now, minds_waits);
+                while let Some(range) = self.outbox.take_unsent(4000, 0).pop() {
+                    self.outbox.slice(&range);
+                    let on_wire = Duration::from_secs_f64(length(&range) as f64 * 8e-6 / mbit_s);
+                    self.free_at = self.free_at.max(self.now) + on_wire;
+                    self.under_way.push_back((self.free_at + Duration::from_millis(round_trip_ms), range));
+                    longest = longest.max(self.free_at - self.now);
+                }
+            }
+            (bytes as f64 * 8e-6 / 5.0 / mbit_s, longest.as_millis())
+        }
+    }
+
+    #[test]
+    fn it_fills_a_line_behind_a_short_queue_while_the_rate_and_the_round_trip_change() {
+        let mut line = Line::with_backlog();
+        for (mbit_s, round_trip_ms) in [(20.0, 36), (100.0, 36), (5.0, 36), (20.0, 80), (50.0, 2)] {
+            let (share, queue_ms) = line.play(mbit_s, round_trip_ms, true);
+            assert!(share > 0.9 && queue_ms < 50, "{mbit_s} Mbit/s, {round_trip_ms} ms: {share}, {queue_ms} ms");
+        }
+    }
+
+    /// Corrupt relays can make any path look like a queue.
+    #[test]
+    fn no_wait_holds_back_a_layer_that_has_a_promise_to_keep() {
+        let (_, queue_ms) = Line::with_backlog().play(20.0, 36, false);
+        assert!(queue_ms > 4000, "{queue_ms}");
+    }
+}
