@@ -3,6 +3,7 @@
 mod acks;
 mod arrivals;
 mod auditor;
+mod confinement;
 mod fair_rate;
 mod fallback;
 mod flooding;

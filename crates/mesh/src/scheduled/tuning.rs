@@ -248,6 +248,18 @@ pub const RATE_SHARE_USELESS: f64 = 0.1;
 /// No bar is lower. It is well within class 0.
 pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
 
+// Widening.
+
+/// In a vast mesh the fallback modes first keep to so many relays. The number doubles after each such time behind.
+pub const PART_RELAYS_FIRST: usize = 128;
+pub const PART_TIME: Duration = s(20);
+/// It stops at this share of the mesh, which is about 12 relays of a core that has 200.
+pub const PART_ONE_IN: usize = 16;
+/// After this long behind they have the whole mesh.
+pub const SWEEP_TIME: Duration = s(140);
+/// They keep it until it has carried nothing for this long. That doubles each time.
+pub const BARREN_TIME_FIRST: Duration = s(80);
+
 const _: () =
     assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);
 const _: () = assert!(HELD_BYTES_MAX / WINDOW_ONE_IN == crate::limits::CONNECTION_BYTES_MAX);
