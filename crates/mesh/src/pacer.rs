@@ -102,6 +102,10 @@ impl Pacer {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.held_bytes + self.admitted_bytes == 0
+    }
+
     pub fn placed_bytes(&self) -> usize {
         self.placed_bytes
     }

@@ -1,8 +1,8 @@
 //! Streams beside `main`, and in the other direction. Each has its own producers and readers, who judge it alone.
 
 use rayon::prelude::*;
-use scree_base::{Lane, NodeId, Topology};
-use scree_faults::{Due, Fault, Layout, Links, Load, Members, Recipe, Shape, Workload};
+use scree_base::{Instant, Lane, NodeId, Topology};
+use scree_faults::{Attack, Due, Fault, Layout, Links, Load, Members, Recipe, Shape, Workload};
 use scree_sim::campaign::group_chaos;
 use scree_sim::{Ends, Options, Plan, Reversed, Simulation, Streams, ThreeStreams};
 use scree_stream::Stop;
@@ -201,4 +201,46 @@ fn a_stream_that_has_lost_both_disks_stops_alone_and_takes_on_no_other() {
     let stops = ["main", "control", "lost"].map(|name| simulation.ends().report_of(name).unwrap().stop);
     assert_eq!(stops, [None, None, Some(Stop::BothEmpty)]);
     assert_survives_chaos::<Streams<OneLost>>(0..4, Members::LONE);
+}
+
+/// All messages go from the site `receiver`.
+struct ResultsOnly;
+
+impl Plan for ResultsOnly {
+    const STREAMS: &[(&str, NodeId, Lane)] =
+        &[("main", NodeId::SENDER, Lane::Live), ("results", NodeId::RECEIVER, Lane::Live)];
+
+    fn stream_of(_: Due) -> usize {
+        1
+    }
+}
+
+/// The site `sender` has only a few statuses to lose, so it would take minutes to find the dropper by itself.
+#[test]
+fn the_site_receiver_convicts_a_relay_that_drops_its_packets() {
+    let nodes = [NodeId::SENDER, NodeId::relay(0), NodeId::relay(1), NodeId::relay(2), NodeId::RECEIVER];
+    let topology = Topology { relays: 3, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
+    let mut workload = Workload::new(topology, Load::steady(3.0, 1000.0));
+    workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
+    workload.add(0.5, Fault::Corrupt { relays: vec![nodes[2]], corruption: Attack::Drop { one_in: 25 }.into() });
+    let simulation = play::<ResultsOnly>(workload, Options::new(1));
+    let audits = SITES.map(|site| simulation.ends().mesh_endpoint(site).unwrap().survey(Instant::START).traffic.audits);
+    let excluded = Vec::from_iter(simulation.score().exclusions().iter().map(|exclusion| exclusion.relay));
+    assert!(audits[1] > 0 && excluded.len() > audits[0] as usize, "{audits:?} {excluded:?}");
+    assert!(excluded.iter().all(|&relay| relay == nodes[2]), "{excluded:?}");
+}
+
+/// The other site has turned to the slower layers meanwhile.
+#[test]
+fn results_resume_soon_after_a_long_pause_of_the_site_sender() {
+    [12.0, 20.0, 40.0].into_par_iter().for_each(|pause_s| {
+        let mut workload = Recipe::new(1, Layout::Layered, 12, Load::steady(pause_s + 4.0, 100.0)).build();
+        workload.add(2.0, Fault::Pause { nodes: vec![NodeId::SENDER] });
+        workload.add(2.0 + pause_s, Fault::Resume { nodes: vec![NodeId::SENDER] });
+        let simulation = play::<ResultsOnly>(workload, Options::new(1));
+        let waits = simulation.ends().saved("results").1;
+        let layer = simulation.ends().mesh_endpoint(NodeId::RECEIVER).unwrap().layer();
+        eprintln!("PAUSE {pause_s} {waits:?} {layer:?}");
+        assert!((pause_s..pause_s + 1.0).contains(&(waits.wait_max_ms / 1e3 + 0.5)), "{pause_s} s: {waits:?}");
+    });
 }

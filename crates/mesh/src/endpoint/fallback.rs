@@ -182,7 +182,9 @@ impl MeshEndpoint {
         }
         let is_claimed = || self.slide.forwarder.claim_of(now, self.far_end).is_some();
         let mode = self.sending_layer().mode(self);
-        let is_notice = mode == Mode::Open && self.fallback.absence.poll_notice(now, self.far_end, is_claimed);
+        // Further streams have statuses both ways.
+        let is_far_end_active = self.far_end == NodeId::SENDER || !self.flow_statuses.is_empty();
+        let is_notice = mode == Mode::Open && self.fallback.absence.poll_notice(now, is_far_end_active, is_claimed);
         let order = (self.layer() != Layer::Fast, if is_notice { Mode::Returned } else { mode });
         let is_confined = self.is_confined();
         if let Some(beacon) = self.fallback.beacons.poll(now, (origin, incarnation), known.as_ref(), order, is_confined)

@@ -340,9 +340,9 @@ mod tests {
     }
 
     proptest! {
-        /// The run is given up at any point, or the far end loses its buffer. Items may then come twice or never.
+        /// The run is given up at any point, or the far end loses its buffer. Items may then come twice.
         #[test]
-        fn parts_make_only_whole_items_of_their_own_flow(seed: u64, loses_buffer: bool) {
+        fn parts_make_only_whole_items_of_their_own_flow(seed: u64) {
             let mut rng = ChaCha20Rng::seed_from_u64(seed);
             let (mut outbox, mut inbox, incarnation) = (Outbox::default(), Inbox::new(&mut rng), Incarnation::draw(&mut rng));
             let mut items = Vec::new();
@@ -361,7 +361,7 @@ mod tests {
                 output.extend(std::iter::from_fn(|| assembly.poll_item()).map(Rope::join));
                 match rng.random_range(0..20) {
                     0 => outbox.requeue(),
-                    1 if loses_buffer => {
+                    1 => {
                         ticket = ticket.next();
                         outbox.rewind();
                     }
@@ -369,7 +369,7 @@ mod tests {
                 }
             }
             let indices = output.iter().map(|item| items.iter().position(|it| it == item).unwrap()).unique().collect_vec();
-            prop_assert!(loses_buffer || indices.len() == items.len());
+            prop_assert_eq!(indices.len(), items.len());
             prop_assert!((0..3).all(|number| indices.iter().filter(|&index| index % 3 == number).is_sorted()));
         }
     }

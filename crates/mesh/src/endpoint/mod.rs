@@ -109,7 +109,7 @@ pub struct MeshEndpoint {
     fallback: Fallback,
     flooding: Flooding,
     router: Router,
-    /// Only the sender collects records.
+    /// The site `receiver` collects records only once it has further streams, and so traffic of its own.
     auditor: Option<Auditor>,
     /// To be told to the receiver.
     exclusions: VecDeque<(NodeId, Instant)>,
@@ -233,6 +233,7 @@ impl MeshEndpoint {
     /// until it is replaced or `None` ends that. It may arrive with zeros appended.
     pub fn set_flow_status(&mut self, flow: Flow, item: Option<Rope>) {
         self.flow_statuses.set(flow, item, &mut self.outbox);
+        self.auditor.get_or_insert_with(|| Auditor::new(*self.slide.charter.signer()));
     }
 
     /// Should several machines answer for the far end, items go to the one that has joined this session too. 0 is none.
@@ -260,7 +261,7 @@ impl MeshEndpoint {
     pub fn exclude(&mut self, relay: NodeId, until: Instant) {
         if relay.is_relay() {
             self.router.exclude(relay, until);
-            self.exclusions.extend(self.auditor.is_some().then_some((relay, until)));
+            self.exclusions.extend((self.far_end == NodeId::RECEIVER).then_some((relay, until)));
         }
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use scree_base::{Instant, NodeId};
+use scree_base::Instant;
 
 use crate::scheduled::tuning::{BEACON_LEASE, BEHIND, ROUTER_CREDIT};
 use crate::wire::{Beacon, Mode};
@@ -28,9 +28,9 @@ impl Absence {
     }
 
     /// Whether to tell the far end now. A beacon wakes the whole mesh, so that is done only if the far end has claimed it,
-    /// or is a sender that must have by now.
-    pub fn poll_notice(&mut self, now: Instant, far_end: NodeId, is_claimed: impl FnOnce() -> bool) -> bool {
-        let is_missed = |pause| far_end == NodeId::SENDER && pause > BEHIND + ROUTER_CREDIT || is_claimed();
+    /// or always has something to say and so must have by now.
+    pub fn poll_notice(&mut self, now: Instant, is_far_end_active: bool, is_claimed: impl FnOnce() -> bool) -> bool {
+        let is_missed = |pause| is_far_end_active && pause > BEHIND + ROUTER_CREDIT || is_claimed();
         self.returned.take_if(|&mut (at, pause)| now - at < BEACON_LEASE && is_missed(pause)).is_some()
     }
 
