@@ -4,7 +4,7 @@
 //! lost there. So the parts under way are held to what the path delivers in a round trip and a short wait, which fills a
 //! line and never overflows it. Waits run from admission to acknowledgement, so they cover every queue on the way.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use scree_base::{Flow, Instant, Turns};
@@ -20,6 +20,10 @@ const CYCLE_ROUNDS: u32 = 24;
 const DRAINED_SHARE: f64 = 0.75;
 /// A rate counts for so many rounds, so one that a loss has held up does not shrink the window.
 const RATE_ROUNDS: usize = 4;
+/// Beyond two round trips, which one resend takes.
+const STUCK_SLACK: Duration = Duration::from_millis(50);
+/// A recall wastes at most this fraction of what has arrived, and the arrived part of one item of each flow.
+const WASTE_DIVISOR: usize = 4;
 
 #[derive(Debug, Default)]
 pub struct Pacer {
@@ -28,8 +32,10 @@ pub struct Pacer {
     /// In the outbox, and the part of that which has begun to leave.
     admitted_bytes: usize,
     placed_bytes: usize,
-    /// In all.
+    /// Since the last restart.
     delivered_bytes: u64,
+    /// For each flow that has had items since then, whether one has arrived whole.
+    has_advanced: BTreeMap<u8, bool>,
     window_bytes: usize,
     /// Oldest first.
     admissions: VecDeque<Admission>,
@@ -62,17 +68,31 @@ impl Pacer {
     pub fn push(&mut self, load: Load) {
         let bytes = load.run_bytes();
         self.held_bytes += bytes;
+        self.has_advanced.entry(load.flow.number).or_default();
         self.held.queue_mut(load.flow.number).push_back((load, bytes));
     }
 
-    /// What may join the run now, beside the other flows' bytes under way. Call it soon after each delivery. Unless it
-    /// `minds_waits`, the parts are only held to twice what the layer that sends has taken.
-    pub fn admit(&mut self, now: Instant, other_bytes: usize, minds_waits: bool) -> Vec<Load> {
+    /// Call it soon after each delivery.
+    pub fn review(&mut self, now: Instant) {
         while let Some(admission) = self.admissions.pop_front_if(|it| it.end <= self.delivered_bytes) {
             self.path.handle_arrival(now, &admission);
         }
+    }
+
+    /// Whether the parts under way are long overdue, as after the line has narrowed, and giving them up costs little:
+    /// hardly any `other_bytes` would go twice with them, and far more has arrived since the last time.
+    pub fn is_stuck(&self, now: Instant, other_bytes: usize) -> bool {
+        self.admissions.front().is_some_and(|oldest| now - oldest.at > 2 * self.path.least() + STUCK_SLACK)
+            && WASTE_DIVISOR * other_bytes < self.placed_bytes
+            && self.delivered_bytes >= (WASTE_DIVISOR * self.placed_bytes) as u64
+    }
+
+    /// What may join the run now, beside the other flows' bytes under way. Unless it `minds_waits`, the parts are only
+    /// held to twice what the layer that sends has taken.
+    pub fn admit(&mut self, now: Instant, other_bytes: usize, minds_waits: bool) -> Vec<Load> {
         if minds_waits {
-            self.window_bytes = self.window_bytes.min(self.path.window_bytes());
+            let share = self.window_bytes as f64 / (self.window_bytes + other_bytes).max(1) as f64;
+            self.window_bytes = self.window_bytes.min(self.path.window_bytes(share));
         }
         self.window_bytes = self.window_bytes.max(BULK_WINDOW_BYTES_MIN);
         let mut admitted = Vec::new();
@@ -100,6 +120,15 @@ impl Pacer {
             (self.admitted_bytes, self.placed_bytes) = (self.admitted_bytes - bytes, self.placed_bytes - bytes);
             self.delivered_bytes += bytes as u64;
         }
+    }
+
+    pub fn handle_completed(&mut self, flow: Flow) {
+        self.has_advanced.insert(flow.number, true);
+    }
+
+    /// A restart sends items again from their beginning. So each flow has to advance between two.
+    pub fn may_be_recalled(&self) -> bool {
+        self.has_advanced.values().all(|&has_advanced| has_advanced)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -141,12 +170,17 @@ impl Path {
         self.least[0] = Some(self.least[0].map_or(wait, |least| least.min(wait)));
     }
 
-    fn window_bytes(&self) -> usize {
-        let least = self.least.into_iter().flatten().min().unwrap_or_default();
+    fn least(&self) -> Duration {
+        self.least.into_iter().flatten().min().unwrap_or_default()
+    }
+
+    /// Bulk gets only its `share` of the queue, so beside a heavy live load it leaves room for parity and resends.
+    fn window_bytes(&self, share: f64) -> usize {
+        let least = self.least();
         let wait = if self.round == CYCLE_ROUNDS - 1 {
             least.mul_f64(DRAINED_SHARE)
         } else {
-            least + QUEUE_MIN.max(least.mul_f64(QUEUE_SHARE))
+            least + QUEUE_MIN.max(least.mul_f64(QUEUE_SHARE)).mul_f64(share)
         };
         (self.rates.into_iter().fold(0.0, f64::max) * wait.as_secs_f64()) as usize
     }
@@ -204,6 +238,27 @@ mod tests {
             let (share, queue_ms) = line.play(mbit_s, round_trip_ms, true);
             assert!(share > 0.9 && queue_ms < 50, "{mbit_s} Mbit/s, {round_trip_ms} ms: {share}, {queue_ms} ms");
         }
+    }
+
+    #[test]
+    fn parts_that_are_stuck_make_way_for_a_live_item_but_not_again_at_once() {
+        let mut line = Line::with_backlog();
+        line.play(20.0, 36, true);
+        let Line { mut outbox, mut now, .. } = line;
+        let mut stall = |outbox: &mut Outbox, ms| {
+            outbox.slice(&(outbox.through()..outbox.end()));
+            now += Duration::from_millis(ms);
+            outbox.pace(now, true);
+            outbox.cumulative_ack()
+        };
+        let start = outbox.cumulative_ack();
+        outbox.push("command".into(), 7);
+        assert_eq!(stall(&mut outbox, 50), start);
+        let restart = stall(&mut outbox, 100);
+        assert_eq!(outbox.slice(&(restart + 4..restart + 11)).0.join(), "command");
+        outbox.push("another".into(), 7);
+        assert_eq!(stall(&mut outbox, 10_000), restart);
+        assert_eq!(outbox.bulk_ahead_bytes(), 0);
     }
 
     /// Corrupt relays can make any path look like a queue.

@@ -82,18 +82,20 @@ impl<const WAY: usize> Plan for Beside<WAY> {
     }
 }
 
-/// Three relays join the sites in a round trip of 36 ms. Files come at 2.6 times `mbit_s`, and commands at that rate.
-fn star(seconds: f64, mbit_s: f64, commands_per_s: f64, link_mbit_s: Option<f64>) -> Workload {
+/// The files come at 2.6 times `mbit_s`.
+fn commands_and_files(seconds: f64, mbit_s: f64, commands_per_s: f64) -> Load {
     let sizes = vec![(COMMAND_BYTES, commands_per_s), (FILE_BYTES, 20.0 * mbit_s)];
     let rate = commands_per_s + 20.0 * mbit_s;
-    let load = Load { sizes, producers: 8, window: Some(1000), ..Load::steady(seconds, rate) };
+    Load { sizes, producers: 8, window: Some(1000), ..Load::steady(seconds, rate) }
+}
+
+/// Three relays join the sites in a round trip of 36 ms, and each site has a line of `mbit_s`.
+fn star(seconds: f64, mbit_s: f64, commands_per_s: f64) -> Workload {
+    let load = commands_and_files(seconds, mbit_s, commands_per_s);
     let links = (0..3).flat_map(|number| SITES.map(|site| (site, NodeId::relay(number)))).collect();
     let mut workload = Workload::new(Topology { relays: 3, links }, load);
-    let shape = Shape { delay_ms: 9.0, mbit_s: link_mbit_s, ..Shape::default() };
-    workload.add(0.0, Fault::Shape { links: Links::All, shape });
-    if link_mbit_s.is_none() {
-        workload.add(0.0, Fault::Line { nodes: SITES.into(), mbit_s: Some(mbit_s) });
-    }
+    workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 9.0, ..Shape::default() } });
+    workload.add(0.0, Fault::Line { nodes: SITES.into(), mbit_s: Some(mbit_s) });
     workload
 }
 
@@ -108,7 +110,7 @@ fn saved_mbit_s<P: Plan>(simulation: &Simulation<Streams<P>>, name: &str) -> f64
 }
 
 fn assert_commands_pass<const WAY: usize>(name: &str, mbit_s: f64) {
-    let [both, alone] = [100.0, 0.01].map(|rate| play::<Beside<WAY>>(star(8.0, mbit_s, rate, None), Options::new(1)));
+    let [both, alone] = [100.0, 0.01].map(|rate| play::<Beside<WAY>>(star(8.0, mbit_s, rate), Options::new(1)));
     let (waits, rate) = (both.ends().saved("main").1, saved_mbit_s(&both, name));
     assert!(waits.wait_p99_ms < 36.0 + 50.0, "{name}, {mbit_s} Mbit/s: {waits:?}");
     assert!(rate > 0.8 * saved_mbit_s(&alone, name) && rate > 0.6 * mbit_s, "{name}: {rate} of {mbit_s} Mbit/s");
@@ -125,7 +127,7 @@ fn greedy_bulk_either_way_adds_little_to_a_command_and_keeps_its_rate() {
 /// For longer than the router's first whole turn.
 #[test]
 fn bulk_that_fills_a_line_never_costs_the_router_its_turn() {
-    let simulation = play::<Beside<ALONG>>(star(170.0, 10.0, 20.0, None), Options::new(1));
+    let simulation = play::<Beside<ALONG>>(star(170.0, 10.0, 20.0), Options::new(1));
     assert_eq!(simulation.survey().unwrap().traffic.guaranteed, 0);
     assert!(saved_mbit_s(&simulation, "along") > 6.0);
 }
@@ -133,7 +135,15 @@ fn bulk_that_fills_a_line_never_costs_the_router_its_turn() {
 /// Corrupt relays could be posing as these narrow links, and only the other layers would find a wider path.
 #[test]
 fn bulk_that_is_held_back_by_relays_alone_has_the_other_layers_tried() {
-    let simulation = play::<Beside<ALONG>>(star(80.0, 5.0, 20.0, Some(2.0)), Options::new(1));
+    let relay = NodeId::relay;
+    let middles = Vec::from_iter((0..3).map(|number| (relay(number), relay(number + 3))));
+    let doors = middles.iter().flat_map(|&(near, far)| SITES.into_iter().zip([near, far]));
+    let topology = Topology { relays: 6, links: doors.chain(middles.clone()).collect() };
+    let mut workload = Workload::new(topology, commands_and_files(140.0, 2.0, 20.0));
+    for (links, mbit_s) in [(Links::All, None), (Links::Pairs(middles), Some(1.0))] {
+        workload.add(0.0, Fault::Shape { links, shape: Shape { delay_ms: 6.0, mbit_s, ..Shape::default() } });
+    }
+    let simulation = play::<Beside<ALONG>>(workload, Options::new(1));
     assert!(simulation.survey().unwrap().traffic.guaranteed > 0);
 }
 
@@ -142,7 +152,7 @@ fn bulk_that_is_held_back_by_relays_alone_has_the_other_layers_tried() {
 fn commands_pass_the_backlog_in_the_scheduled_mode() {
     let mut options = Options::new(1);
     options.settings.fast_router = false;
-    let simulation = play::<Beside<ALONG>>(star(30.0, 5.0, 20.0, None), options);
+    let simulation = play::<Beside<ALONG>>(star(30.0, 5.0, 20.0), options);
     let ((bytes, waits), rate) = (simulation.ends().saved("main"), saved_mbit_s(&simulation, "along"));
     assert!(
         bytes > 500 * u64::from(COMMAND_BYTES) && waits.wait_max_ms < 3000.0 && rate > 1.0,
@@ -164,7 +174,7 @@ impl Plan for AllGreedy {
 
 #[test]
 fn each_stream_gets_its_share_when_all_are_greedy() {
-    let mut workload = star(30.0, 20.0, 0.01, None);
+    let mut workload = star(30.0, 20.0, 0.01);
     workload.load.rate[0].1 *= 2.0;
     let simulation = play::<AllGreedy>(workload, Options::new(1));
     let rates = ["main", "control", "history", "archive"].map(|name| saved_mbit_s(&simulation, name));
@@ -239,8 +249,6 @@ fn results_resume_soon_after_a_long_pause_of_the_site_sender() {
         workload.add(2.0 + pause_s, Fault::Resume { nodes: vec![NodeId::SENDER] });
         let simulation = play::<ResultsOnly>(workload, Options::new(1));
         let waits = simulation.ends().saved("results").1;
-        let layer = simulation.ends().mesh_endpoint(NodeId::RECEIVER).unwrap().layer();
-        eprintln!("PAUSE {pause_s} {waits:?} {layer:?}");
         assert!((pause_s..pause_s + 1.0).contains(&(waits.wait_max_ms / 1e3 + 0.5)), "{pause_s} s: {waits:?}");
     });
 }
