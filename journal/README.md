@@ -235,6 +235,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Benchmarks from this repository alone, and beside NATS](benchmarks.md). What makes that comparison fair.
 - [Circles of imports, and the field's words](layout.md). Eighteen circles, and what was left as it is.
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.
+- [Commands beside bulk](paced-bulk.md). Parts, a window of one round trip, and when held bulk counts as a backlog.
 - [Several streams](several-streams.md). Roles apart from sites, the carrier, and what the daemon still needs.
 - [Proved relays](proved-relays.md). A router that prices relays by delivered load: far better against three gangs, worse against two, and not merged.
 - [Quiet datagrams](quiet-datagrams.md) and [cut-through](cut-through.md). What a relay wakes for, and passing on half a shard before the rest has come.

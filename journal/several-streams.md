@@ -114,10 +114,7 @@ It is never changed: whoever has robbed an endpoint keeps it, and still needs su
 
 ## What is next
 
-1. **Commands beside bulk.** Bound the bulk that has left by what the path delivers in a round trip, or deliver the lanes apart. Then measure the
-   fallback modes, the cost of idle streams, and the full rate. Between real processes on a shared line of 20 Mbit/s, commands beside a burst had a p99 of
-   1,243 and 436 ms in two tries, against 164 and 126 alone.
+1. **Commands beside bulk** have [an entry of their own](paced-bulk.md). The full rate and the cost of idle streams miss their targets.
 2. **Groups.** The carrier ignores a further stream's `Lead`, and a follower's mesh endpoint would keep such a stream's items. Decide how all streams
    get one leader, and bind each connection between members to its stream's id.
-3. **Evidence on the way back.** Only the site `sender` audits, and `mode/absence.rs` expects only that site to miss the other.
-4. The libraries, `send` and `read`, Kafka, and then tunnels.
+3. The libraries, `send` and `read`, Kafka, and then tunnels.
