@@ -52,7 +52,8 @@ An item then goes again from its first part. So that no attacker can starve a st
 | 20 ms times its share of the bytes under way | 67 | 216 |
 | 20 ms times the square of that share | 51 | 101 |
 
-The rule now is the first times that share, which comes to about the second here. **The target of 15 ms at the p99 is not shown.** One real run of 10 s on 16 busy cores had
+The rule now is the first times that share. It was measured only under the next router, with 73 ms against 48 alone, and 206 Mbit/s.
+**The target of 15 ms at the p99 is not shown.** One real run of 10 s on 16 busy cores had
 371 ms against 132 alone, with 75 Mbit/s of bulk.
 
 ## Promise 4 against "never a fallback mode"
