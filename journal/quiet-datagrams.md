@@ -48,6 +48,23 @@ And under the usual `rmem_max` the second socket could overflow before it held e
 
 Page faults stayed at about 28,000 a second, some 0.1 cores.
 
+## With cut-through
+
+39c2219e and then all of the above with [cut-through](cut-through.md), in turn on the crowded machine. The second also has that day's changes to the router and the endpoints. These are the relays' cores, and the median wait in ms.
+
+| | Before | After |
+|---|---|---|
+| `corvane --rate 4000` | 2.9, 48 | 2.6, 48 |
+| `corvane` | 4.6, 52; and a disturbed run at 8.1, 66 | 5.0, 53; 5.1, 49 |
+| `field`, seed 2 | 5.9, 73 | 6.6, 73 |
+
+**So at the full rate cut-through spends what the quiet datagrams save, and perhaps more.** Single runs there vary by half a core.
+
+## A second check on long lossy links
+
+A repair passes for an outage, and the link cannot yet tell the mesh otherwise. I tried to avoid the repair instead: two checks once a link has lost anything, and a stall priced by the round trip from 5 ms on.
+On `field --stretch 2.2 --loss 0.002`, simulated with seeds 1 and 2, hand-overs round dead links fell from 2,423 and 2,550 to 1,483 and 1,736. But the p99 went from 367 and 133 ms to 308 and 228, so it was not kept.
+
 ## What is left
 
 By reckoning from these, a hand-over of 80 KB takes about 700 µs of relays' CPU in the lab, with its reports and acknowledgements. Cryptography is about 120 of those, the lab 130 and the kernel 150. The rest is cold code.

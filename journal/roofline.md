@@ -48,7 +48,7 @@ The audit's own figure is up to 2 cores higher on such short runs of `corvane`, 
 | [A thread for sealing](top-rate.md) | the same, on to 110-136 ms, for 0.17 cores |
 | [Hashing before the sender's lock](top-rate.md) | about 25,000 a second at the top, judged across seeds; 70,000 to 120,000 with the longer turns |
 | [Quiet datagrams](quiet-datagrams.md), with a copy less and a cheaper lab | a quarter of the wake-ups of `field`'s relays, and 0.7 to 1.5 cores on a crowded machine; nothing clear on a quiet one |
-| [Cut-through](cut-through.md) | 0.3 to 2.5 ms of `field`'s simulated median, for 0.3 cores |
+| [Cut-through](cut-through.md) | 0.3 to 2.5 ms of `field`'s simulated median, for 0.3 cores. In real runs it spends about all that the row above saves |
 
 ## What to do next
 
