@@ -45,6 +45,8 @@ From `bench/tunnel`, on 16 cores of a machine whose load average was about 100, 
 | Their p99 | 593, 452, 341 ms | 170, so it is **missed** |
 | The same through one relay without delays | 3,000 of 3,000 | |
 | The same with no tunnel | 9,992 of 10,000 | |
+| Four relays, one run: 20 MiB beside 40 stuck readers | 3 MB/s. The tunnels' peak memory was 19 and 79 MB. | |
+| Four relays, two runs: eight greedy connections on a line of 20 Mbit/s | 15 Mbit/s, and no reset | |
 
 c104 2.2.1 fails some operations by itself, as the last row shows: it timed out on selects whose answers it had received. The frames of the two failures on `corvane` were
 not recorded, so they are not proven to be c104's. The cause of the tail was not traced. The tunnel sets no timer on a byte's way, so the guess is a lone packet that
