@@ -39,7 +39,7 @@ From `bench/tunnel`, on 16 cores of a machine whose load average was about 100, 
 
 | Case | Runs | Target |
 |---|---|---|
-| 1,000 MB on one connection through `calm`, with a round trip of 25 ms | 89.6, 84.5 MB/s | 50 |
+| 1,000 MB on one connection through `calm`, with a round trip of 25 ms | 89.6, 84.5, 97.6 MB/s | 50 |
 | Select and execute through `corvane`, with a round trip of 30 ms: three runs of 334 | All 1,002 were executed, and c104 reported success for 1,000 | All |
 | Their median | 129, 128, 121 ms | |
 | Their p99 | 593, 452, 341 ms | 170, so it is **missed** |
