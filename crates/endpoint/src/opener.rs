@@ -17,6 +17,7 @@ use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
 use crate::folders::room::Floor;
+use crate::folders::streams::advice_for;
 use crate::hosted::{Hosted, Open, Planned, Service, Slot};
 use crate::kafka::{Gate, Kafka};
 use crate::papers::Papers;
@@ -116,7 +117,7 @@ fn insist<T>(slot: &Slot, mut attempt: impl FnMut() -> Result<T>) -> T {
     loop {
         match attempt() {
             Ok(outcome) => return outcome,
-            Err(error) => slot.note_obstacle(format!("{error:#}")),
+            Err(error) => slot.note_obstacle(advice_for(&slot.name, &format!("{error:#}"))),
         }
         thread::sleep(gap);
         gap = RETRY_GAP_MAX.min(2 * gap);

@@ -11,12 +11,24 @@ use crate::limits::CONNECTION_BYTES_MAX;
 ///
 /// Feed it with `handle_*`. Then call `poll_output` until it is dry, and sleep until `poll_timeout` or the next input.
 /// Hand over the inputs that are waiting before a timeout, or a pause of this node looks like silence of its peers.
-/// A [quiet](Transmit::is_quiet) frame may wait until the next input or timeout, if it is then given the time when it came.
 pub trait Machine {
     fn handle_input(&mut self, now: Instant, input: Input);
+
+    /// For one that may have waited until the node next woke, as a [quiet](Transmit::is_quiet) frame does. A neighbour can
+    /// have any frame wait, so `came_at` may count only toward the round trip of that neighbour's own link.
+    fn handle_late_input(&mut self, now: Instant, _came_at: Instant, input: Input) {
+        self.handle_input(now, input);
+    }
+
     fn handle_timeout(&mut self, now: Instant);
     fn poll_output(&mut self, now: Instant) -> Option<Output>;
     fn poll_timeout(&self) -> Option<Instant>;
+
+    /// The first bytes of a frame have come on a call. Returns where it expects to send the same body, if it is worth sending
+    /// them ahead. Ask only once `poll_output` is dry. It is a hint, and none need be asked for or followed.
+    fn foresee(&mut self, _now: Instant, _from: Connection, _front: Bytes) -> Option<Foresight> {
+        None
+    }
 
     /// The most that it has unconfirmed on one connection. It does not change once the machine runs.
     fn connection_bytes_max(&self) -> usize {
@@ -82,6 +94,13 @@ impl Output {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Foresight {
+    pub to: Connection,
+    /// How much of the front is client payload.
+    pub payload_bytes: u32,
+}
+
 /// One frame, `head` followed by `body`. It comes in two parts so that a packet's body is never copied.
 #[derive(Clone, Debug, Default)]
 pub struct Transmit {
@@ -98,4 +117,6 @@ pub struct Transmit {
     pub invited_frames: u8,
     /// The neighbour need not wake for it. It causes no output there, and what waits for it has a timer.
     pub is_quiet: bool,
+    /// A relay that gets it can [foresee](Machine::foresee) from its head where it will go next.
+    pub is_foreseeable: bool,
 }

@@ -113,8 +113,9 @@ impl MeshEndpoint {
             &mut self.fallback;
         *active_since = if is_active { *active_since } else { now };
         round_trip.set_flooding(self.flooding.source.rtt_min());
+        let is_fair = self.fair_rate.poll_met(now, self.delivered_bytes, self.router.line(), &self.slide.charter);
         let progress = Progress {
-            end: self.outbox.end(),
+            end: self.outbox.end() + if is_fair { 0 } else { self.outbox.paced_bytes() as u64 },
             through: self.outbox.through(),
             partial_bytes: self.outbox.through().saturating_sub(self.outbox.cumulative_ack()),
             delivered_bytes: self.delivered_bytes,
@@ -181,7 +182,9 @@ impl MeshEndpoint {
         }
         let is_claimed = || self.slide.forwarder.claim_of(now, self.far_end).is_some();
         let mode = self.sending_layer().mode(self);
-        let is_notice = mode == Mode::Open && self.fallback.absence.poll_notice(now, self.far_end, is_claimed);
+        // Further streams have statuses both ways.
+        let is_far_end_active = self.far_end == NodeId::SENDER || !self.flow_statuses.is_empty();
+        let is_notice = mode == Mode::Open && self.fallback.absence.poll_notice(now, is_far_end_active, is_claimed);
         let order = (self.layer() != Layer::Fast, if is_notice { Mode::Returned } else { mode });
         let is_confined = self.is_confined();
         if let Some(beacon) = self.fallback.beacons.poll(now, (origin, incarnation), known.as_ref(), order, is_confined)
