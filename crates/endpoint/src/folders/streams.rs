@@ -67,7 +67,9 @@ pub fn cannot_open(endpoint: &EndpointConfig) -> String {
 pub fn advice_for(name: &str, words: &str) -> String {
     let takes_stream = |code: &str| {
         let command = code.strip_prefix("scree ").and_then(|rest| rest.split(' ').next());
-        command.is_some_and(|it| ["confirm", "drain", "reinstate", "reset-reader", "salvage", "vouch"].contains(&it))
+        command.is_some_and(|it| {
+            ["confirm", "drain", "offsets", "reinstate", "reset-reader", "salvage", "vouch"].contains(&it)
+        })
     };
     words.split('`').map(|it| if takes_stream(it) { format!("{it} --stream {name}") } else { it.to_owned() }).join("`")
 }
