@@ -4,6 +4,7 @@ mod acks;
 mod arrivals;
 mod auditor;
 mod confinement;
+mod fair_rate;
 mod fallback;
 mod flooding;
 mod flow_statuses;
@@ -30,6 +31,7 @@ use std::time::Duration;
 use acks::Acks;
 use auditor::Auditor;
 use bytes::Bytes;
+use fair_rate::FairRate;
 use fallback::Fallback;
 use flooding::Flooding;
 use flow_statuses::FlowStatuses;
@@ -90,6 +92,7 @@ pub struct MeshEndpoint {
 
     outbox: Outbox,
     narrowing: Narrowing,
+    fair_rate: FairRate,
     session: u16,
     status: Status,
     flow_statuses: FlowStatuses,
@@ -106,7 +109,7 @@ pub struct MeshEndpoint {
     fallback: Fallback,
     flooding: Flooding,
     router: Router,
-    /// Only the sender collects records.
+    /// The site `receiver` collects records only once it has further streams, and so traffic of its own.
     auditor: Option<Auditor>,
     /// To be told to the receiver.
     exclusions: VecDeque<(NodeId, Instant)>,
@@ -178,6 +181,7 @@ impl MeshEndpoint {
             frames_at: BTreeMap::new(),
             outbox: Outbox::default(),
             narrowing: Narrowing::default(),
+            fair_rate: FairRate::default(),
             session: 0,
             status: Status::default(),
             flow_statuses: FlowStatuses::default(),
@@ -229,6 +233,7 @@ impl MeshEndpoint {
     /// until it is replaced or `None` ends that. It may arrive with zeros appended.
     pub fn set_flow_status(&mut self, flow: Flow, item: Option<Rope>) {
         self.flow_statuses.set(flow, item, &mut self.outbox);
+        self.auditor.get_or_insert_with(|| Auditor::new(*self.slide.charter.signer()));
     }
 
     /// Should several machines answer for the far end, items go to the one that has joined this session too. 0 is none.
@@ -256,7 +261,7 @@ impl MeshEndpoint {
     pub fn exclude(&mut self, relay: NodeId, until: Instant) {
         if relay.is_relay() {
             self.router.exclude(relay, until);
-            self.exclusions.extend(self.auditor.is_some().then_some((relay, until)));
+            self.exclusions.extend((self.far_end == NodeId::RECEIVER).then_some((relay, until)));
         }
     }
 
@@ -315,6 +320,7 @@ impl Machine for MeshEndpoint {
             return self.slide.poll_output(now);
         }
         self.slide.poll_output(now).or_else(|| {
+            self.outbox.pace(now, self.layer() == Layer::Fast);
             self.send_beacon(now);
             self.send_acks(now);
             self.send_cumulative_acks(now);
