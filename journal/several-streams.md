@@ -102,6 +102,7 @@ machine's `main` then hears. The other streams are then retired, which also ends
 The floor is a layer under the stream's log that refuses growth with `StorageFull`, and lets the small files through. On a real volume of 400 MB, with
 `main` to keep 100 and a window of 16, a greedy stream stopped at 267 MB (269 with the volume at the sender). A third stream then saved 8 MB, and
 `main` 400. The first rule kept `main`'s margin free even once `main` had grown into it, which would have stopped the third stream then.
+An independent test found the same of `main`'s ring: once that had grown to 20 MB, a stream of 3 MB stopped beside the greedy one. Only what the ring has yet to take counts now.
 
 **The clients' memory** is shared by the same quotas as between certificates, with the streams as holders: calls, reads and large batches. Fixed eighths
 would have cut `main`'s 16,000 producers to 2,000. Connections and unread frames belong to no stream, and stay shared. The two semaphores for reading

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use scree_log::{Disk, File, LooseFile, Syncing};
+use scree_log::{Disk, File, LooseFile, Ring, Syncing};
 use scree_stream::{Settings, ring_bytes_max};
 
 /// A log beyond its `keep_bytes` may hold this many times what it leaves free. So the largest is the first to stop.
@@ -19,8 +19,10 @@ pub struct Floor {
     data: PathBuf,
     own: Settings,
     main: Settings,
-    /// Whether the disk also has `main`'s data folder, and its anchor.
-    is_mains: [bool; 2],
+    /// Whether the disk also has `main`'s data folder.
+    is_mains: bool,
+    /// If the disk also has `main`'s anchor.
+    mains_ring: Option<PathBuf>,
     volume_bytes: u64,
     bytes: AtomicU64,
 }
@@ -32,14 +34,16 @@ struct Yielding<T> {
 }
 
 impl Floor {
-    /// It holds nothing back before the first [`Floor::review`].
+    /// It leaves room only for `main`'s ring before the first [`Floor::review`].
     pub fn new((data, own): (&Path, &Settings), (mains, main): (&[PathBuf; 2], &Settings)) -> io::Result<Arc<Floor>> {
         let (device, volume) = (data.metadata()?.dev(), rustix::fs::statvfs(data)?);
+        let is_here = |folder: &&PathBuf| folder.metadata().is_ok_and(|it| it.dev() == device);
         Ok(Arc::new(Floor {
             data: data.into(),
             own: own.clone(),
             main: main.clone(),
-            is_mains: mains.each_ref().map(|folder| folder.metadata().is_ok_and(|it| it.dev() == device)),
+            is_mains: is_here(&&mains[0]),
+            mains_ring: Some(&mains[1]).filter(is_here).map(|anchor| anchor.join(Ring::NAME)),
             volume_bytes: volume.f_blocks.saturating_mul(volume.f_frsize),
             bytes: 0.into(),
         }))
@@ -56,14 +60,20 @@ impl Floor {
         // A limit that the disk could never reach says nothing of what `main` needs.
         let kept = self.main.keep_bytes.filter(|&bytes| bytes <= self.volume_bytes);
         let growth = kept.and_then(|kept| kept.saturating_add(spare(&self.main)).checked_sub(main_log_bytes));
-        let mains = [growth.unwrap_or(spare(&self.main)), ring_bytes_max(&self.main)];
-        let mains = mains.into_iter().zip(self.is_mains).filter_map(|(bytes, is_here)| is_here.then_some(bytes));
-        self.bytes.store(mains.fold(for_others, u64::saturating_add), Ordering::Relaxed);
+        let for_main = if self.is_mains { growth.unwrap_or(spare(&self.main)) } else { 0 };
+        self.bytes.store(for_others.saturating_add(for_main), Ordering::Relaxed);
+    }
+
+    /// It may block on this disk. What `main`'s ring has taken counts no longer, or its growth would stop the small streams.
+    fn bytes(&self) -> u64 {
+        let taken = |ring: &PathBuf| ring.metadata().map_or(0, |it| it.len());
+        let for_ring = self.mains_ring.as_ref().map_or(0, |it| ring_bytes_max(&self.main).saturating_sub(taken(it)));
+        self.bytes.load(Ordering::Relaxed).saturating_add(for_ring)
     }
 
     fn room_bytes(&self) -> Option<u64> {
         let volume = rustix::fs::statvfs(&self.data).ok()?;
-        Some(volume.f_bavail.saturating_mul(volume.f_frsize).saturating_sub(self.bytes.load(Ordering::Relaxed)))
+        Some(volume.f_bavail.saturating_mul(volume.f_frsize).saturating_sub(self.bytes()))
     }
 }
 
@@ -178,7 +188,7 @@ mod tests {
     fn floor_gb(keep_gb: [Option<u64>; 2], own_gb: u64, is_mains: bool) -> u64 {
         let [own, main] = keep_gb.map(|gb| Settings { keep_bytes: gb.map(|it| it * GB), ..Settings::default() });
         let (data, bytes) = Default::default();
-        let floor = Floor { data, own, main, is_mains: [is_mains; 2], volume_bytes: 1000 * GB, bytes };
+        let floor = Floor { data, own, main, is_mains, mains_ring: None, volume_bytes: 1000 * GB, bytes };
         floor.review(own_gb * GB, 10 * GB);
         floor.bytes.into_inner() / GB
     }
@@ -189,5 +199,15 @@ mod tests {
         assert_eq!([900, 930].map(|own_gb| floor_gb([Some(900), None], own_gb, true)), [0, 62]);
         assert_eq!([true, false].map(|is_mains| floor_gb([None, Some(100)], 150, is_mains)), [100, 10]);
         assert_eq!(floor_gb([None, Some(5000)], 0, true), 0);
+    }
+
+    #[test]
+    fn what_mains_ring_has_taken_is_not_kept_free_as_well() {
+        let (folder, settings) = (tempfile::tempdir().unwrap(), Settings::default());
+        let mains = [(); 2].map(|()| folder.path().to_owned());
+        let floor = Floor::new((folder.path(), &settings), (&mains, &settings)).unwrap();
+        assert_eq!(floor.bytes(), ring_bytes_max(&settings));
+        std::fs::write(folder.path().join(Ring::NAME), [1; 5000]).unwrap();
+        assert_eq!(floor.bytes(), ring_bytes_max(&settings) - 5000);
     }
 }
