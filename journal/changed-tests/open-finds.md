@@ -7,3 +7,7 @@
 | `only_a_second_choice_of_an_end_that_has_moved_is_refused...` | The case that admitted a late question is gone | That was the wrong answer. Each case now comes late |
 | `a_far_end_that_lies_frames_nobody_and_fills_no_disk` | The liar's times rise, where they fell | The newest cases are now chosen. The bound is the same |
 | `a_message_that_has_rotted_is_not_passed_over_in_silence...` | It has two more cases | The last batch |
+
+A second reader compared each with its earlier form, by reading. The first three and the last are as strict or stricter. The liar's test is as strict
+at its one instant, but the code's bound is weaker: 64 cases for each key held for good, and now holds for each start, with one more for each half of
+the longest term. Nothing tests a liar across time or restarts. `either_end_gets_back_the_first_cases...` was only renamed, for the last cases.
