@@ -237,6 +237,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.
 - [Several streams](several-streams.md). Roles apart from sites, the carrier, and what the daemon still needs.
 - [Proved relays](proved-relays.md). A router that prices relays by delivered load: far better against three gangs, worse against two, and not merged.
+- [Kinds of relay](kinds-of-relay.md). A router that infers under what load each relay breaks. It lost to a simpler one, and was not merged.
 - [Shedding floods](shedding-floods.md) and [resting and proving](resting-and-proving.md). What a flood and an idle relay cost, and a proof that was taken out again.
 - [Confining the fallback modes](confining-the-fallback.md). A part of a vast mesh that widens on a fixed clock.
 - [A quick tier of tests](test-tiers.md). Where the suite's time went, and how CI shares its cores.
