@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use decoders::{account, anchor, archive, files, kafka, link, log, stream};
-use relay::flooding;
+use relay::{flooding, parts};
 
 pub struct Target {
     pub name: &'static str,
@@ -34,7 +34,7 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 27] = [
+pub const TARGETS: [Target; 28] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
@@ -64,6 +64,7 @@ pub const TARGETS: [Target; 27] = [
     Target { name: "siege", run: relay::siege, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
     Target { name: "timed", run: relay::timed, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
     Target { name: "spread", run: flooding::run, seeds: flooding::seeds, heap_bytes_max: flooding::HEAP_BYTES_MAX },
+    Target { name: "parts", run: parts::run, seeds: flooding::seeds, heap_bytes_max: flooding::HEAP_BYTES_MAX },
     Target { name: "ladder", run: endpoint::rate_classes, seeds: Vec::new, heap_bytes_max: endpoint::HEAP_BYTES_MAX },
     Target { name: "port", run: endpoint::run, seeds: Vec::new, heap_bytes_max: endpoint::HEAP_BYTES_MAX },
     Target { name: "group", run: group::run, seeds: Vec::new, heap_bytes_max: group::HEAP_BYTES_MAX },

@@ -22,7 +22,7 @@ use crate::script::steps;
 pub const HEAP_BYTES_MAX: usize = 2 * ROUND_BYTES_MAX + super::HEAP_BYTES_MAX;
 
 #[derive(Clone, Copy, Debug, Arbitrary)]
-enum FloodingStep<'a> {
+pub(super) enum FloodingStep<'a> {
     Other(TimedStep<'a>),
     /// The following are about the round that the last of these for their origin has named.
     Beacon {
@@ -66,7 +66,7 @@ pub fn run(input: &[u8]) {
         step.take(&mut bench, &mut rounds);
         bench.confirm_as_honest();
     }
-    bench.check_round();
+    bench.check_round(|bench| bench.name_round(UPSTREAM, false, LAST_EPOCH, 0));
     bench.finish();
 }
 
@@ -93,13 +93,17 @@ pub fn check_for_honest(frame: &Frame) {
             assert!(note.unverified().round == *round && note.unverified().sealed.len() <= DELIVERY_BYTES_MAX);
             assert!(is_signed_by(note, round.origin));
         }
+        Frame::Part(part) => assert!(is_signed_by(part, part.unverified().round.origin)),
         _ => {}
     }
 }
 
+pub(super) fn caller(index: u8) -> NodeId {
+    [HOSTILE[0], HOSTILE[1], HOSTILE[2], DOWNSTREAM][usize::from(index) % 4]
+}
+
 impl FloodingStep<'_> {
-    fn take(self, bench: &mut Bench, rounds: &mut [RoundId; 2]) {
-        let caller = |index: u8| [HOSTILE[0], HOSTILE[1], HOSTILE[2], DOWNSTREAM][usize::from(index) % 4];
+    pub(super) fn take(self, bench: &mut Bench, rounds: &mut [RoundId; 2]) {
         match self {
             FloodingStep::Other(step) => step.take(bench),
             FloodingStep::Beacon { peer, of_receiver, epoch, round } => {
@@ -147,7 +151,8 @@ impl Bench {
     fn name_round(&mut self, peer: NodeId, of_receiver: bool, epoch: u8, round: u8) -> RoundId {
         self.wait(Duration::from_millis(1));
         let mode = Mode::Flooding { round: round.into(), is_exclusive: true };
-        let beacon = Beacon { mode, ..self.beacon(of_receiver, epoch, Magnitude(0)) };
+        let plain = self.beacon(of_receiver, epoch, Magnitude(0));
+        let beacon = Beacon { mode, time_us: Beacon::time_us(0, plain.time_us, false), ..plain };
         self.send(peer, &Frame::Beacon(CAST.key(beacon.origin).sign(beacon)));
         beacon.round().expect("it names one")
     }
@@ -157,17 +162,21 @@ impl Bench {
     }
 
     fn share(&mut self, peer: NodeId, round: RoundId, share: Share) {
+        self.bring(peer, &Frame::Share { round, serial: 0, share });
+    }
+
+    pub(super) fn bring(&mut self, peer: NodeId, frame: &Frame) {
         if !self.connections.contains_key(&self.call(peer)) {
             self.connect(peer);
         }
-        self.send(peer, &Frame::Share { round, serial: 0, share });
+        self.send(peer, frame);
     }
 
     /// The newest incarnation floods, and a thief brings everything first, in the name of the honest neighbour that
     /// lacks it.
-    fn check_round(&mut self) {
+    pub(super) fn check_round(&mut self, begin: impl FnOnce(&mut Bench) -> RoundId) {
         [UPSTREAM, DOWNSTREAM].into_iter().for_each(|peer| self.connect(peer));
-        let round = self.name_round(UPSTREAM, false, LAST_EPOCH, 0);
+        let round = begin(self);
         // The relay makes way for the round by closing a connection that has the fast router's packets under way.
         let mut closed =
             Some(Connection::dialled(DOWNSTREAM)).filter(|dialled| !self.connections.contains_key(dialled));

@@ -4,6 +4,7 @@
 //! neighbour's packet at once, and falls silent when they leave it alone.
 
 pub mod flooding;
+pub mod parts;
 mod step;
 mod stock;
 #[cfg(test)]
