@@ -239,6 +239,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Proved relays](proved-relays.md). A router that prices relays by delivered load: far better against three gangs, worse against two, and not merged.
 - [Shedding floods](shedding-floods.md) and [resting and proving](resting-and-proving.md). What a flood and an idle relay cost, and a proof that was taken out again.
 - [Confining the fallback modes](confining-the-fallback.md). A part of a vast mesh that widens on a fixed clock.
+- [Attacking quiet datagrams, held calls and parts](attacking-quiet-datagrams.md). A clock that a neighbour could set back, and [the tests that changed](changed-tests/quiet-held-and-streams.md).
 - [A quick tier of tests](test-tiers.md). Where the suite's time went, and how CI shares its cores.
 - [Invariants after every step](invariants.md). What the simulators check inside the endpoints.
 - Attacking [the sender's fixes](attacking-the-senders-fixes.md) and [the receiver's](attacking-the-receivers-fixes.md) of 0.6.0. What broke, what held, and what was not tried.

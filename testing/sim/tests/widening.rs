@@ -1,12 +1,12 @@
 //! The fallback modes in a vast mesh: they keep to a part of it, which widens on a fixed clock.
 
 use scree_base::{NodeId, Topology};
-use scree_faults::{Attack, Disk, Fault, Links, Load, Recipe, Shape, Spread, Unsynced, Workload};
+use scree_faults::{Attack, Disk, ENDS, Fault, Links, Load, Members, Recipe, Role, Shape, Spread, Unsynced, Workload};
 use scree_mesh::Settings;
 use scree_mesh::limits::WORKING_NODES_MAX;
 use scree_mesh::mode::Layer;
 use scree_mesh::scheduled::tuning::BEHIND;
-use scree_sim::{MeshEndpoints, Options, Simulation};
+use scree_sim::{MeshEndpoints, Options, Simulation, Streams};
 
 const RELAYS: u32 = WORKING_NODES_MAX as u32 + 6;
 /// The clock starts after 4 s behind.
@@ -89,6 +89,23 @@ fn relays_that_carry_a_trickle_do_not_put_that_off() {
     assert!(simulation.figures().saved_per_s > 1.0 && simulation.traffic(detour[5]).bytes == 0);
     simulation.run_until(WHOLE_AT_S + BEHIND.as_secs_f64() + 1.0);
     assert!(simulation.traffic(detour[5]).bytes > 0);
+}
+
+#[test]
+fn nor_do_elections() {
+    let (mut workload, detour) = mesh_with_a_detour(180.0);
+    workload.members = Members::THREE;
+    corrupt_all_but(&mut workload, &detour, Attack::Sinkhole);
+    for (at, end) in [60.0, 120.0].into_iter().flat_map(|at| ENDS.map(|end| (at, end))) {
+        workload.add_for_roles(at, &Fault::Kill { nodes: vec![Role::Leader(end)], unsynced: Unsynced::Lost });
+        workload.add_for_roles(at + 1.0, &Fault::Start { nodes: vec![Role::Victim(end)], disk: Disk::Kept });
+    }
+    scree_sim::use_cheap_signatures();
+    let mut simulation = Simulation::<Streams>::new(workload, without_router());
+    simulation.run_until(WHOLE_AT_S - 1.0);
+    assert_eq!(simulation.traffic(detour[5]).bytes, 0, "the detour was woken early");
+    let figures = simulation.run(5.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0 && figures.saved_per_s > 0.0, "{figures:?}");
 }
 
 /// The receiver's neighbours are down from 1 s to 13 s, which outlasts the router's turn.

@@ -13,6 +13,7 @@ use super::seal::{Seal, Ticket};
 use super::{MeshEndpoint, TOLD_TERM_MAX};
 use crate::limits::{ROUTES_BYTES_MAX, SHARED_EXCLUSIONS_MAX};
 use crate::link_tuning::{HEARTBEAT_INTERVAL, HEARTBEAT_PATIENCE};
+use crate::mode::{Sweep, is_vast};
 use crate::router::Summary;
 use crate::{Connection, Side};
 
@@ -34,6 +35,7 @@ pub struct Routes {
     exclusions: Vec<(NodeId, u32)>,
     /// What the far end will ask of the next incarnation. With it, a successor saves a round trip.
     ticket: Option<Ticket>,
+    sweep: Sweep,
 }
 
 impl Routes {
@@ -100,8 +102,11 @@ impl MeshEndpoint {
             MeshEndpoint::far_keys(&self.slide.charter),
         );
         (self.presence, self.fallback) = (Presence::new(now, incarnation), Fallback::in_term(now, term));
-        let (Routes { router, exclusions, ticket }, imported_at) = std::mem::take(&mut self.routes);
+        let (Routes { router, exclusions, ticket, sweep }, imported_at) = std::mem::take(&mut self.routes);
         self.ticket = ticket;
+        if is_vast(self.topology().relays as usize) {
+            self.fallback.arbiter.inherit(now, sweep);
+        }
         self.router.import(now, &router, now - imported_at);
         for (relay, left_s) in exclusions {
             self.exclude(relay, (imported_at + Duration::from_secs(left_s.into())).min(now + TOLD_TERM_MAX));
@@ -132,7 +137,12 @@ impl MeshEndpoint {
     pub fn export_routes(&self, now: Instant) -> Routes {
         let running = self.router.exclusions(now).k_largest_by_key(SHARED_EXCLUSIONS_MAX, |&(_, left)| left);
         let exclusions = running.map(|(relay, left)| (relay, left.as_secs().try_into().unwrap_or(u32::MAX))).collect();
-        Routes { router: self.router.export(), exclusions, ticket: self.next_ticket }
+        Routes {
+            router: self.router.export(),
+            exclusions,
+            ticket: self.next_ticket,
+            sweep: self.fallback.arbiter.sweep(),
+        }
     }
 
     /// A follower keeps the latest, and starts from them when it is elected. A leader ignores them.
@@ -219,7 +229,7 @@ mod tests {
         let relay = (0..RELAYS).map(NodeId::relay).rfind(|relay| !known.contains(relay)).unwrap();
         let pace = Some((20_000u32, [2u8; 2], [4000u32; 3]));
         let links = vec![(NodeId::SENDER, relay, 10_000u32), (relay, NodeId::RECEIVER, 10_000)];
-        let routes = encode(&(pace, None::<u32>, [0u16; 2], links, [0u32; 2], None::<Ticket>));
+        let routes = encode(&(pace, None::<u32>, [0u16; 2], links, [0u32; 2], None::<Ticket>, Sweep::default()));
         endpoint.import_routes(NOW, Routes::from_bytes(&routes).unwrap());
         let dialled = |output| if let Output::Dial(peer) = output { Some(peer) } else { None };
         let dials = outputs(&mut endpoint, NOW).into_iter().filter_map(dialled).collect_vec();

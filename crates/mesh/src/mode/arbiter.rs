@@ -8,7 +8,7 @@ use super::history::History;
 use super::policy::{FloodingPolicy, Handover, Policy, Pruning, Review, RouterPolicy, ScheduledPolicy};
 use super::progress::{Monitor, Step};
 use super::turn::Turn;
-use super::widening::Width;
+use super::widening::{Sweep, Width};
 use super::{Layer, Progress};
 use crate::scheduled::tuning::{BEHIND, RATE_SHARE_OWED, ROUTER_CREDIT, SCHEDULED_CREDIT, TRICKLE_RATE};
 
@@ -65,6 +65,15 @@ impl Arbiter {
     /// Of a mesh of so many relays, for the fallback modes.
     pub fn width(&self, relays: usize) -> Width {
         self.history.lessons.widening.width(relays)
+    }
+
+    pub fn sweep(&self) -> Sweep {
+        self.history.lessons.widening.sweep()
+    }
+
+    /// For a new one, from the leader before.
+    pub fn inherit(&mut self, now: Instant, sweep: Sweep) {
+        self.history.inherit(now, sweep);
     }
 
     /// The rate and the length that a turn of flooding is expected to have.

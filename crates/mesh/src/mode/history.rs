@@ -7,7 +7,7 @@ use scree_base::{Instant, Meter};
 use super::Layer;
 use super::progress::Step;
 use super::turn::{Mean, Turn};
-use super::widening::Widening;
+use super::widening::{Sweep, Widening};
 use crate::scheduled::tuning::{
     AMPLE_RATE, BEHIND, RECORD_MEMORY, RECOVERY, ROUTER_CREDIT, TRICKLE_RATE, TURN_FIRST, TURN_MAX,
 };
@@ -67,6 +67,14 @@ impl History {
         if turn.layer != Layer::Fast || turn.time_behind > ROUTER_CREDIT / 2 {
             self.troubled_at = step.now;
             self.lessons.troubled_since.get_or_insert(step.now);
+        }
+    }
+
+    /// It is forgotten like any other trouble.
+    pub fn inherit(&mut self, now: Instant, sweep: Sweep) {
+        if sweep != Sweep::default() {
+            (self.lessons.widening, self.lessons.troubled_since) = (Widening::resume(sweep), Some(now));
+            self.troubled_at = now;
         }
     }
 

@@ -21,7 +21,7 @@ pub use confines::Confines;
 pub use progress::Progress;
 pub use rivalry::{Need, Rivalry};
 pub use round_trip::RoundTrip;
-pub use widening::{Width, is_vast};
+pub use widening::{Sweep, Width, is_vast};
 
 /// In the order of their turns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]

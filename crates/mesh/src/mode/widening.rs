@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::limits::{PART_RELAYS_MAX, WORKING_NODES_MAX};
 use crate::scheduled::tuning::{
     BARREN_TIME_FIRST, PART_ONE_IN, PART_RELAYS_FIRST, PART_TIME, SWEEP_TIME, TRICKLE_RATE,
@@ -20,6 +22,14 @@ pub struct Widening {
     barren: Duration,
 }
 
+/// How far a [`Widening`] has got. A group's next leader goes on from there, or elections would put off the whole for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sweep {
+    earlier_sweeps: u8,
+    behind_ms: u32,
+    barren_ms: u32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Width {
     /// Of so many relays.
@@ -28,6 +38,16 @@ pub enum Width {
 }
 
 impl Widening {
+    pub fn resume(Sweep { earlier_sweeps, behind_ms, barren_ms }: Sweep) -> Widening {
+        let [behind, barren] = [behind_ms, barren_ms].map(|ms| Duration::from_millis(ms.into()));
+        Widening { earlier_sweeps: earlier_sweeps.into(), behind, barren }
+    }
+
+    pub fn sweep(&self) -> Sweep {
+        let [behind_ms, barren_ms] = [self.behind, self.barren].map(|it| it.as_millis().try_into().unwrap_or(u32::MAX));
+        Sweep { earlier_sweeps: self.earlier_sweeps.try_into().unwrap_or(u8::MAX), behind_ms, barren_ms }
+    }
+
     /// The stream has been behind for a further `time`, under whichever layer.
     pub fn count(&mut self, time: Duration, advance_bytes: u64) {
         if self.behind >= SWEEP_TIME {
