@@ -21,8 +21,8 @@ bad checksum take room that no read shows. The relay now asks for the kernel's c
 the confirmations of one sleep or of 100 ms, once in 30 s.
 
 **Each election began the sweep of a vast mesh anew.** 1,100 relays were on paper, and the only path that ran lay outside every part. With `fast_router = false`, single ends
-used it after 150 and 154 s. A new group heard its far end after 148 s, began a new term for that, and was silent again. Elections under 144 s apart would have kept the path
-unused for good. The sweep now travels with the leader's routes.
+used it after 150 and 154 s. A new group heard its far end after 148 s, began a new term for that, and delivered only after 299 s. Elections under 144 s apart would have kept the path
+unused for good. The sweep now travels with the leader's routes, and that group takes 151 s.
 
 ## Held
 
@@ -39,6 +39,7 @@ All ran on real processes, once each, on a busy host. The load was 4,000 message
 | A relay with held calls is paused through a removal | It has the change 0.2 s after it wakes, and holds no call to the removed relay |
 | It is restored, and cannot dial | 2.5 s |
 | 600 strangers call it from as many addresses | 143 descriptors, and the next change arrives at once |
+| The chain of three with 15 MB/s of long messages, beside cut-through | Nothing lost. Single ends wait 1.3 s at most. Groups, on three shared cores, were up to 13 s behind after their own upgrade |
 | 2,500 random inputs of the new fuzz target `parts` | No failure. It has had no guided search |
 
 Endpoints of 0.5.0 and of this version wait for each other, as the upgrade check shows: nothing is lost, and the stream stands until both ends are new.
@@ -46,5 +47,7 @@ Endpoints of 0.5.0 and of this version wait for each other, as the upgrade check
 ## Left
 
 - One beacon in 1,024 of an earlier endpoint looks confined. By reading, new relays then stop a flood until the next, 2 s later.
-- A sender that restarted under the scheduled mode once shed its honest neighbour for 4 s. That was not traced.
+- A sender that restarted under the scheduled mode once shed its honest neighbour, which lasts 4 s. It did not recur in twelve restarts, and was not traced.
+- Cut-through and the pacer were only read, and nothing was found. Fronts count against no budget of frames, so a neighbour on an idle link can buy a
+  signature check with each 16 KiB and is not shed. To count them would let a gang have an honest relay shed for passing them on.
 - The units were not run under systemd, and no virtual machine was resumed from a snapshot.
