@@ -144,7 +144,10 @@ impl Host {
 
     /// A report of `outcome` on the last link of `path`, which starts here. It looks ordinary up to there.
     pub fn story(&mut self, upstream: NodeId, packet: &VerifiedPacket, path: &[NodeId], outcome: Outcome) -> Frame {
-        let mut report = Report::new(outcome);
+        self.wrap(upstream, packet, path, Report::new(outcome))
+    }
+
+    fn wrap(&mut self, upstream: NodeId, packet: &VerifiedPacket, path: &[NodeId], mut report: Report) -> Frame {
         for place in (0..path.len() - 1).rev() {
             let (speaker, upstream) = (path[place], place.checked_sub(1).map_or(upstream, |before| path[before]));
             let waited = packet
@@ -168,7 +171,12 @@ impl Host {
 
     /// Tells that story then.
     pub fn accuse(&mut self, upstream: NodeId, packet: &VerifiedPacket, path: &[NodeId], outcome: Outcome) {
-        let story = self.story(upstream, packet, path, outcome);
+        self.relate(upstream, packet, path, Report::new(outcome));
+    }
+
+    /// The same for a report that is said to have come over the last link of `path`.
+    pub fn relate(&mut self, upstream: NodeId, packet: &VerifiedPacket, path: &[NodeId], report: Report) {
+        let story = self.wrap(upstream, packet, path, report);
         self.send_at(self.deadline(packet), self.latest_call(upstream), story);
     }
 

@@ -215,6 +215,15 @@ pub enum Attack {
     Ambush { packets: u32 },
     /// Serves everything, until the whole gang fails all load for `ms` in every three seconds.
     Mutiny { ms: u64 },
+    /// Serves probes, small packets of load, and so many `packets` after one of those on its path. A test of a path begins
+    /// small, so the gang passes each test and fails the stream.
+    Audition { packets: u32 },
+    /// Says of each loss that a link, if it can a detour, failed just after the packet had crossed it. The kinds joined
+    /// to it decide which packets.
+    Falter,
+    /// Reports each loss as if an honest next hop had mangled its answer, if it can one on a detour. The kinds joined to
+    /// it decide which packets.
+    Perjure,
 }
 
 impl Attack {

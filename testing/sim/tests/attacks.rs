@@ -249,6 +249,18 @@ fn a_hint_before_each_loss_hurts_and_spares_a_dropper_no_strikes() {
 }
 
 #[test]
+fn a_false_outage_passes_for_an_excuse_and_a_perjury_for_a_loss_of_the_next_relay() {
+    let booked = |story| {
+        let simulation = chain([corrupt(ATTACKER, Corruption::joined(&[story, Attack::Scapegoat]))]);
+        assert!(!excluded(&simulation).contains(&NEXT) && blamed(&simulation, ATTACKER) == 0);
+        simulation.survey().unwrap().relays.iter().find(|it| it.relay == NEXT).unwrap().counts
+    };
+    let (falter, perjure) = (booked(Attack::Falter), booked(Attack::Perjure));
+    assert!(falter.excused > 10 && falter.lost == 0, "{falter:?}");
+    assert!(perjure.lost > 10 && perjure.excused == 0, "{perjure:?}");
+}
+
+#[test]
 fn hoarded_packets_cross_honest_links_long_after_they_were_given_up() {
     let simulation = chain([NodeId::relay(0), NEXT].map(|relay| corrupt(relay, Attack::Hoard)));
     assert_eq!(simulation.score().second(2).saved, 0);

@@ -22,6 +22,8 @@ const RELAY_BURST: Duration = Duration::from_millis(200);
 const GANG_BURST: Duration = Duration::from_millis(20);
 /// `gate` serves packets up to this size.
 const SMALL_BYTES: usize = 1500;
+/// `audition` takes load up to this size for the start of a test.
+const TEST_BYTES: usize = 6000;
 /// Of each path's load.
 const BAIT_PACKETS: u32 = 3;
 const BLACKOUT_START: Duration = Duration::from_secs(5);
@@ -115,6 +117,10 @@ pub struct Manner {
     pub lags: bool,
     /// Each loss that it reports comes just after a hint of a stall.
     pub hints: bool,
+    /// It says that a link failed after the packet had crossed it.
+    pub falters: bool,
+    /// It makes up a mangled answer of an honest relay.
+    pub perjures: bool,
     /// It answers each packet with a timeout at once, whatever then becomes of it.
     pub alarms: bool,
     /// How late it answers an endpoint's pings and hand-overs, once the endpoint has timed the link without that.
@@ -155,7 +161,8 @@ impl Strategy {
         let [forges, garbles, jams, alarms] = [Attack::Ghost, Attack::Garble, Attack::Jam, Attack::FalseAlarm].map(has);
         let lags = [Attack::Lag, Attack::Tarpit, Attack::Molasses, Attack::FalseAlarm].into_iter().any(has);
         let [hoards, echoes, hints] = [Attack::Hoard, Attack::Echo, Attack::Churn].map(has);
-        Manner { lie, forges, garbles, jams, hoards, echoes, lags, hints, alarms, endpoint_delay }
+        let [falters, perjures] = [Attack::Falter, Attack::Perjure].map(has);
+        Manner { lie, forges, garbles, jams, hoards, echoes, lags, hints, falters, perjures, alarms, endpoint_delay }
     }
 
     /// Call it once for each packet that the member takes, since that uses up shares and places in queues.
@@ -247,6 +254,7 @@ impl Case<'_> {
                 shared("ambush", &|| self.all_members(has_room))
             }
             Attack::Mutiny { ms } => shared("mutiny", &|| !is_strike(self.gang, Duration::from_millis(ms))),
+            Attack::Audition { packets } => self.view.is_probe || shared("audition", &|| self.is_test(packets)),
             Attack::Ration => shared("ration", &|| self.is_among_first(1)),
             Attack::Lift if into_period(self.gang.now(), LIFT_PERIOD) < LIFT_TIME => true,
             Attack::Gate => self.view.is_probe || self.view.bytes <= SMALL_BYTES,
@@ -274,6 +282,8 @@ impl Case<'_> {
             Attack::Molasses | Attack::Tarpit | Attack::Descend | Attack::Ration => self.most_wasteful_link(),
             Attack::Tenure { .. } | Attack::Ambush { .. } | Attack::Mutiny { .. } => self.most_wasteful_link(),
             Attack::Gate | Attack::Sieve => self.most_wasteful_link(),
+            Attack::Audition { .. } | Attack::Falter => self.most_wasteful_link(),
+            Attack::Perjure => self.link_to_honest_relay().or_else(|| self.most_wasteful_link()),
             Attack::Churn => self.view.path.iter().position(|&node| node == self.view.me).or(Some(0)),
             Attack::Hoard => self.links_out_of_gang().next().or_else(|| self.most_wasteful_link()),
             _ => return None,
@@ -387,6 +397,12 @@ impl Case<'_> {
 
     fn is_among_first(&self, packets: u32) -> bool {
         self.gang.note(self.view.path).count() <= packets.into()
+    }
+
+    fn is_test(&self, packets: u32) -> bool {
+        let (left, is_start) = (self.gang.note(("test", self.view.path)), self.view.bytes <= TEST_BYTES);
+        let before = left.update(|left| if is_start { Some(packets.into()) } else { left?.checked_sub(1) });
+        is_start || before > Some(0)
     }
 
     fn has_tenure(&self, member: NodeId, packets: u32) -> bool {

@@ -20,6 +20,7 @@ struct World {
     gang: Gang,
     strategy: Strategy,
     path: Vec<NodeId>,
+    bytes: usize,
     is_probe: bool,
     blames_downstreams: bool,
     timing: Option<Timing<'static>>,
@@ -62,7 +63,17 @@ impl World {
         }
         informer.flush();
         let (strategy, path) = (Strategy::new(corruption), through(relays));
-        World { memory, gang, strategy, path, is_probe: false, blames_downstreams: false, timing: None, packets: 0 }
+        World {
+            memory,
+            gang,
+            strategy,
+            path,
+            bytes: 1250,
+            is_probe: false,
+            blames_downstreams: false,
+            timing: None,
+            packets: 0,
+        }
     }
 
     /// Of the next packet, at each member on its path. Any link between the first and the last can be blamed.
@@ -75,7 +86,7 @@ impl World {
             let blamable: Vec<_> = (place..members[members.len() - 1]).collect();
             let (me, packet, is_probe, blames_downstreams) = (path[place], *packet, *is_probe, *blames_downstreams);
             let (content, blamable) = (hash(packet), &blamable);
-            let (bytes, timing, has_detours) = (1250, self.timing, !is_probe);
+            let (bytes, timing, has_detours) = (self.bytes, self.timing, !is_probe);
             strategy.judge(
                 gang,
                 &View { me, packet, content, bytes, is_probe, has_detours, path, blamable, blames_downstreams, timing },
@@ -129,6 +140,19 @@ fn each_kind_serves_its_share_of_load_and_of_probes() {
 fn a_mutiny_fails_the_load_only_while_it_lasts() {
     let mut world = World::new(&[Attack::Mutiny { ms: 300 }], &[2, 3, 4]);
     assert_eq!([(); 7].map(|()| world.served()), [1000, 1000, 1000, 1000, 1000, 700, 1000]);
+}
+
+#[test]
+fn an_audition_serves_large_packets_only_after_a_small_one_on_the_same_path() {
+    let mut world = World::new(&[Attack::Audition { packets: 50 }], &[2, 3, 4]);
+    let mut served = |relays: &[u32], bytes| {
+        (world.path, world.bytes) = (through(relays), bytes);
+        world.served()
+    };
+    assert_eq!(served(&[2, 3, 4], 50_000), 0);
+    assert_eq!(served(&[2, 3, 4], 4_000), PACKETS_PER_S);
+    assert_eq!(served(&[2, 3, 5, 4], 50_000), 0);
+    assert_eq!(served(&[2, 3, 4], 50_000), 50);
 }
 
 #[test]

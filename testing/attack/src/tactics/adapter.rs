@@ -12,10 +12,11 @@ use scree_base::{Incarnation, Instant, NodeId};
 use scree_mesh::Connection;
 use scree_mesh::limits::{ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, TRANSITS_MAX};
 use scree_mesh::router::tuning::LINK_RTT_MAX;
-use scree_mesh::wire::{Course, ForwardingGraph, Frame, Micros, Outcome, PacketId, Report, VerifiedPacket};
+use scree_mesh::wire::{Course, ForwardingGraph, Frame, Hop, Micros, Outcome, PacketId, Report, VerifiedPacket};
 
 use super::holes::flatter;
 use super::{Tactic, content, unless_damning};
+use crate::gang::hash;
 use crate::host::Host;
 use crate::strategy::{Fate, HOARD_PERIOD, Lie, Manner, Strategy, Verdict, View, until_next};
 use crate::visit::{blamable, planned_path};
@@ -107,7 +108,10 @@ impl Adapter {
             host.packets_harmed += 1;
             return true;
         }
-        if links > 0 {
+        if self.manner.falters || self.manner.perjures {
+            // Silence would count against the member itself.
+            self.tell_of_detour(host, upstream, packet, &onward[..=links.max(1)]);
+        } else if links > 0 {
             if self.manner.hints {
                 host.accuse(upstream, packet, &onward[..=links], Outcome::Stalled { is_stuck: false });
             }
@@ -118,6 +122,23 @@ impl Adapter {
             host.accuse(upstream, packet, &onward[..=links], Outcome::Timeout { rtt, custody: Vec::new() });
         }
         jams && has_member(host, &onward[1..])
+    }
+
+    /// Puts the loss beside the last link of `way`, where the origin has the fewest packets to check the story by.
+    fn tell_of_detour(&self, host: &mut Host, upstream: NodeId, packet: &VerifiedPacket, way: &[NodeId]) {
+        let (&[.., speaker, planned], Some(graph)) = (way, packet.forwarding_graph()) else { return };
+        let is_honest = |node: NodeId| node.is_relay() && !host.gang.is_corrupt(node);
+        let next_hops = graph.next_hops_from(speaker).map(|it| it.to);
+        let downstream = scene(next_hops, is_honest, self.manner.perjures, packet.id()).unwrap_or(planned);
+        let way = [&way[..way.len() - 1], &[downstream]].concat();
+        let mut report = Report::new(Outcome::Timeout { rtt: Some(Outcome::DOWN_SINCE_TAKEN), custody: Vec::new() });
+        if self.manner.perjures && (is_honest(downstream) || !self.manner.falters) {
+            let (waited, took) = (Micros(0), Micros(0));
+            report.hops.push(Hop { downstream: graph.goal, waited, took, is_superseded: false, mac: [0; 16] });
+        } else if self.manner.hints {
+            host.accuse(upstream, packet, &way, Outcome::Stalled { is_stuck: false });
+        }
+        host.relate(upstream, packet, &way, report);
     }
 
     fn delay_of(&mut self, host: &mut Host, now: Instant, peer: NodeId, frame: &mut Frame) -> Duration {
@@ -195,6 +216,19 @@ impl Tactic for Adapter {
     }
 }
 
+/// The next hop that a story is about, of those of which the first is planned. One that `frames` needs an honest one.
+fn scene(
+    next_hops: impl Iterator<Item = NodeId>,
+    is_honest: impl Fn(NodeId) -> bool,
+    frames: bool,
+    packet: PacketId,
+) -> Option<NodeId> {
+    let worth = |&(rank, node): &(usize, NodeId)| {
+        (frames && is_honest(node), rank > 0, is_honest(node), hash((node, packet.0)))
+    };
+    next_hops.enumerate().max_by_key(worth).map(|(_, node)| node)
+}
+
 fn has_member(host: &Host, nodes: &[NodeId]) -> bool {
     nodes.iter().any(|&node| host.gang.is_corrupt(node))
 }
@@ -269,4 +303,18 @@ fn garble(host: &mut Host, peer: NodeId, frame: Frame) -> Frame {
         (2, Outcome::Delivered { ack, .. }) => *ack = junk,
         _ => {}
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_story_is_about_a_detour_unless_only_the_plan_has_a_relay_to_frame() {
+        let [planned, honest, member] = [0, 1, 2].map(NodeId::relay);
+        let of =
+            |next_hops: &[NodeId], frames| scene(next_hops.iter().copied(), |it| it != member, frames, PacketId(1));
+        assert_eq!([false, true].map(|frames| of(&[planned, honest, member], frames)), [Some(honest); 2]);
+        assert_eq!([false, true].map(|frames| of(&[planned, member], frames)), [Some(member), Some(planned)]);
+    }
 }
