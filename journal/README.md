@@ -74,11 +74,14 @@ What those need to know:
 - [Handovers](handovers.md). Where their time goes, and an heir that takes requests at once.
 - [A failover without a handshake](failover.md). The sender and the receiver on a group's log, and what the trial found there.
 - [An election timeout that follows the leader's hiccups](election-timeout.md). 100 ms on a quiet machine, and what else a failover waits for.
+- [An anchor for each member](members-anchors.md), [which log wins a cold election](ranking-logs.md), and [when a leader yields](yielding.md).
 - [A member's folder](member-folders.md). Refills between members, pruning, damage and growth.
 - [Groups in the daemon, and for operators](groups-in-the-daemon.md). Exclusions without consensus, a leader without a line, and the flood that slowed each handover.
 - [Attacking groups and the membership log](attacking-groups.md). A replaced majority that ran on, and a roster that went back.
 - [Slow transfers: nothing is given up for being late](slow-transfers.md). A probe finds lost items, in place of two timeouts.
 - [Comparing every repeat](comparing-repeats.md). Running checksums that outlast pruning, and a refusal where none is left.
+- [Set aside, and delete later](setting-aside.md). A cut deletes only what was never committed.
+- [Checking the new recovery](checking-format-4.md), and [what the ring and format 4 cost](cost-of-format-4.md).
 - [A way in for accepted messages](salvage.md). Nothing is deleted, and an operator submits it.
 - [Backups of a running end](backups.md). A copy in passes, which ends when a start would find it whole.
 - [Each sealed file has parity](local-parity.md). Rot is repaired without the other end.
@@ -143,6 +146,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Attacking the fleet's calls](attacking-the-fleet.md). What 400 keys can do to the log and the roll call, and two stoppages that were mended.
 - [Attacking Kafka's offsets](attacking-the-offsets.md). Six wrong answers and a stoppage, all mended, and what held.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
+- [A membership is known by its lineage](membership-lineage.md).
 - [Asking the neighbours at each start](asking-at-each-start.md). How a restored endpoint learns of withdrawn keys.
 
 ## Links
@@ -174,6 +178,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Groups on separate machines](groups-on-machines.md). Real power cuts, partitions and lost machines.
 - [Toward a thousand machines](thousand-machines.md). 20,000 relays on 100 single cores, and why the next step was not taken.
 - [Crowded cores](crowded-cores.md). Fewer frames, a brake on the search, and 128 neighbours against the loss of machines.
+- [A hundred machines again](hundred-machines.md). The rate among flooders has doubled, and the p99 is still too long for 1,000.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
 
 ## Operators and clients
@@ -190,6 +195,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Two producers under one name](twins.md). A checksum for each name, which the sender compares for each call.
 - [Forgetting producers' names](forgetting-names.md). By count and by the date in the name, never by a clock.
 - [`scree read` answers for each line](answering-for-each-line.md). Lines are taken back from the pipe, and `--exec`.
+- [Durable confirmations and lease holders](durable-confirmations.md). Gateways that skipped commands after two handovers.
 - [Rollbacks and holders have names](named-rollbacks-and-holders.md). Three ways in which a gateway skipped, shared or repeated a command.
 - [A planned move of the receiver refuses no reader](planned-moves.md). The readers' records are left with the sender.
 - [Kafka: ask, or refuse](kafka-asks-or-refuses.md). A probe for kafkajs, and no guess at a group's start.
@@ -223,7 +229,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [The promises by number](promises-by-number.md). The 175 cases that the checks use.
 - [Checking the promises](checking-the-promises.md). What each independent check found, and trickles on crowded cores.
 - [Storms that are judged at the plant](storms-at-the-plant.md), and [the suspicions about the clients that held](siblings-clients.md).
-- [Later suspicions about storage and groups](siblings-core.md).
+- [Later suspicions about storage and groups](siblings-core.md). Others that held: [single ends](siblings-stream.md), [groups](siblings-groups.md), [links](siblings-links.md), [the search](siblings-search.md), [clients](siblings-edges.md), [commands](siblings-ops.md) and [the simulator](siblings-rigs.md).
 - [The last check](last-check.md). Its results and failures, what was not played, and which promises no record covers.
 - [Earlier checks](earlier-checks.md). Runs of the first router, on one machine and on seven.
 - [What a control room needs](control-room.md). Positions on request, heartbeats that cannot be replayed, leases that store nothing, and moving the sender.
@@ -236,14 +242,14 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Circles of imports, and the field's words](layout.md). Eighteen circles, and what was left as it is.
 - [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.
 - [Commands beside bulk](paced-bulk.md). Parts, a window of one round trip, and when held bulk counts as a backlog.
-- [Several streams](several-streams.md). Roles apart from sites, the carrier, and what the daemon still needs.
+- [Several streams](several-streams.md). Roles apart from sites, the carrier, and the daemon that hosts them.
 - [Proved relays](proved-relays.md). A router that prices relays by delivered load: far better against three gangs, worse against two, and not merged.
 - [Quiet datagrams](quiet-datagrams.md) and [cut-through](cut-through.md). What a relay wakes for, and passing on half a shard before the rest has come.
-- [Shedding floods](shedding-floods.md) and [resting and proving](resting-and-proving.md). What a flood and an idle relay cost, and a proof that was taken out again.
+- [Shedding floods](shedding-floods.md) and [resting and proving](resting-and-proving.md). What a flood and an idle relay cost, calls that are held open, and a proof that was taken out again.
 - [Confining the fallback modes](confining-the-fallback.md). A part of a vast mesh that widens on a fixed clock.
 - [Tunnels](tunnels.md). Ages without agreed clocks, and a window that lets no byte grow old.
 - [Where a reader begins](readers-starts.md). The oldest message, now, or a time.
 - [A quick tier of tests](test-tiers.md). Where the suite's time went, and how CI shares its cores.
 - [Invariants after every step](invariants.md). What the simulators check inside the endpoints.
 - Attacking [the sender's fixes](attacking-the-senders-fixes.md) and [the receiver's](attacking-the-receivers-fixes.md) of 0.6.0. What broke, what held, and what was not tried.
-- The tests that changed for 0.6.0: [repeats](changed-tests/repeats.md), [salvage](changed-tests/salvage.md), [storage](changed-tests/storage.md), [`scree read`](changed-tests/answering-for-each-line.md), [gateways](changed-tests/named-rollbacks-and-holders.md), [Kafka](changed-tests/kafka-asks-or-refuses.md), [membership](changed-tests/membership-and-evidence.md) and [Python](changed-tests/python-on-rust.md).
+- The tests that changed for 0.6.0: [repeats](changed-tests/repeats.md), [salvage](changed-tests/salvage.md), [storage](changed-tests/storage.md), [`scree read`](changed-tests/answering-for-each-line.md), [gateways](changed-tests/named-rollbacks-and-holders.md), [Kafka](changed-tests/kafka-asks-or-refuses.md), [membership](changed-tests/membership-and-evidence.md), [the last open finds](changed-tests/open-finds.md) and [Python](changed-tests/python-on-rust.md).

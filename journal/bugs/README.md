@@ -46,6 +46,13 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | not tried |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
+| small | a reload waits while the mount of the node's own folder hangs | **none**; by reading | only TLS files are given up |
+| small | [commands wait beside bulk at the full rate or on a line that narrows, and idle streams cost a core](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
+| small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
+| path | [the router's own flood stops crowded relays after an outage](../confining-the-fallback.md) | `the_routers_own_floods_keep_to_a_part_in_an_outage` | its dials are not confined |
+| path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
+| path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
+| path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
 | path | [stolen keys on shared lines](g4-pruned-flooding.md), if those are narrow or the leeches are quicker | `and_over_quic`, `lines_of_healed_relays_are_used_although...` | partly mended |
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
@@ -66,6 +73,9 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 - A broken handshake with a blank receiver group stopped one seed as `Unvouched`.
 - A late, slow stream makes each member of a group try the lead. The handovers end in the simulator, but that was not played in a mesh.
 - [Rows K21, K22 and K39](known-at-cdcd9d7f.md) did not repeat, or were only read.
+- [Two failovers on a busy host](../election-timeout.md) made a producer wait 1.1 s, one before the shorter timeout and one after.
+- `stalled_readers_of_short_messages_take_little_memory...` once measured 806 MiB, against its limit of 800. That was not traced.
+- `live_messages_pass_a_backfill_on_a_link_that_narrows_over_the_real_transports` holds by its draw: 3 of 40 seeds wait over 5 s.
 - A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
 
 What was tried and held is in the journal's `siblings-*.md` files, and [each bug that was known at cdcd9d7f](known-at-cdcd9d7f.md) has a verdict.
@@ -130,6 +140,8 @@ A bug is fixed unless it is [listed above](#open).
 - [A plain call's refused messages were never compared](refused-messages-are-never-compared.md)
 - [`systemctl reload` skipped a revocation beside a broken file](reload-skips-a-revocation.md)
 - [A salvage passed over a damaged message, and took another stream's](salvage-passes-over-damage.md)
+- [An overrule hit another stream](an-overrule-hits-another-stream.md)
+- [A process that an `--exec` program had started outlived it](helper-outlives-its-program.md)
 
 ### Found since cdcd9d7f
 

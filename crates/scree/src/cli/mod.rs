@@ -50,7 +50,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use scree_base::NodeId;
 
-/// Carries one ordered stream of messages across a mesh of relays that may be hostile.
+/// Carries ordered streams of messages across a mesh of relays that may be hostile.
 #[derive(Parser)]
 #[command(name = "scree", version)]
 pub enum Command {
