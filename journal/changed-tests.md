@@ -5,7 +5,7 @@ replaced only by one as strict, and that somebody who did not write the change c
 checks. Once the check showed that the test had been right and the product wrong. Verdicts in bold mark a test that
 became looser, or a model that became kinder.
 
-[testing.md](../docs/testing.md) describes the tools. The *trial* is the fault simulation of the two endpoints, and the
+[testing.md](../testing/README.md) describes the tools. The *trial* is the fault simulation of the two endpoints, and the
 seeds are its own. A *story* is a hand-written scenario in it, and a *drill* is one of the witness's.
 
 ## The first review

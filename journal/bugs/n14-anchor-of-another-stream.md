@@ -12,7 +12,7 @@ An empty folder has no stream, so its anchor speaks for it. That stop is right, 
 
 ## Fix
 
-The reason and [the remedy](../../docs/operations.md#disasters) name it.
+The reason and [the remedy](../../docs/recovery.md) name it.
 
 ## Test
 

@@ -124,7 +124,7 @@ pub enum Stop {
     #[error(
         "the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it; \
          restore the sender's data folder, or to give up just those positions, stop either end and run \
-         `scree reinstate --overrule`; see \"Saved messages lost\" in docs/operations.md"
+         `scree reinstate --overrule`; see \"Saved messages lost\" in docs/recovery.md"
     )]
     Lost { first: u64, last: u64 },
     #[error(
@@ -180,7 +180,7 @@ pub enum Stop {
     AcceptedMissing { first: u64, last: u64 },
     #[error(
         "the {}'s disk gave read errors at its start, which may hide the only copy of saved messages from position \
-         {first} on; mend that disk and restart it; see \"Saved messages unreadable\" in docs/operations.md",
+         {first} on; mend that disk and restart it; see \"Saved messages unreadable\" in docs/recovery.md",
         if *is_senders { "sender" } else { "receiver" }
     )]
     Unreadable { is_senders: bool, first: u64 },

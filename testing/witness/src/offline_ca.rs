@@ -1,4 +1,4 @@
-//! The procedures of docs/operations.md, carried out as they are written, from an offline CA apart from the nodes.
+//! The procedures of the manual, carried out as they are written, from an offline CA apart from the nodes.
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -185,7 +185,7 @@ def back_up(site):
 
 
 def roll_back(site):
-    """Follows "Both ends restored" of docs/operations.md. The anchors are left alone."""
+    """Follows "Both ends restored" of docs/recovery.md. The anchors are left alone."""
     site.kill(*ENDS, how=signal.SIGTERM)
     for end in ENDS:
         shutil.rmtree(site.path(end, "data"))

@@ -275,7 +275,8 @@ impl Facts<'_> {
         let (count, first) = (self.report.unreadable.positions(), self.report.unreadable.iter().next()?);
         let found =
             format!("The only disk that may have {count} saved messages gives read errors, as at positions {first}.");
-        let advice = "Mend it, and replace neither end's. If this lasts, see \"Saved messages unreadable\" in docs/operations.md.";
+        let advice =
+            "Mend it, and replace neither end's. If this lasts, see \"Saved messages unreadable\" in docs/recovery.md.";
         Some(warning("data_unreadable", format!("{found} {advice}")))
     }
 
@@ -283,7 +284,7 @@ impl Facts<'_> {
         let spans = list(self.report.unproven.iter().map(|span| (span.first, span.last)))?;
         let found = format!("Positions {spans} are unproven: a gap cuts their only copy off from the stream.");
         let advice = "Replace no disk. Put the missing files back, or run `scree vouch FIRST LAST`: see \"Saved messages \
-                      unproven\" in docs/operations.md.";
+                      unproven\" in docs/recovery.md.";
         Some(warning("data_unproven", format!("{found} {advice}")))
     }
 

@@ -880,7 +880,7 @@ fn no_disk_shows_whether_the_damaged_messages_were_read() -> Outcome {
     Ok(())
 }
 
-/// As `docs/operations.md` has it.
+/// As `docs/recovery.md` has it.
 #[test]
 fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
     let world = &mut world_with_the_only_copy_damaged(false)?;

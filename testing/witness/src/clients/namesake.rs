@@ -1,4 +1,4 @@
-//! A producer that may share its name with another, written from the recipe in `docs/clients.md`.
+//! A producer that may share its name with another, written from the recipe in `crates/api/PROTOCOL.md`.
 
 use std::time::Duration;
 

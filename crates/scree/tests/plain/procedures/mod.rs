@@ -1,4 +1,4 @@
-//! The procedures of docs/operations.md and docs/evacuation.md, as a script runs them: under load, with no pauses, and
+//! The procedures of docs/operations.md, recovery.md and evacuation.md, as a script runs them: under load, with no pauses, and
 //! with nothing to go by but the exit code of `scree status`.
 
 /// Makes two tests of each procedure.
