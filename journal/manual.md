@@ -44,3 +44,17 @@ Signals stood in for `systemctl`, and Ansible was not run. Every procedure worke
 - The confirming pipeline fails with an empty `$last`, and needs 0.
 - `publish` waits in vain for new members, which the guide starts only afterwards.
 - Kafka's sample config, if pasted as it stood, would have advertised a host that does not exist.
+
+## A second cut, for 0.6.0
+
+With streams and tunnels the manual had 25,800 words (`cat README.md docs/*.md | wc -w`), against a target of 19,000. It now has about 21,300, so **the target is missed.**
+
+| change | words |
+|---|---|
+| Guides for contributors and for authors of clients moved beside the code: [testing](../testing/README.md), [the crates](../crates/README.md) and [the gRPC rules](../crates/api/PROTOCOL.md). These are not gone. | about 1,500 |
+| Repeats removed, and sentences shortened. Rare recoveries went to [one page](../docs/recovery.md). | about 3,000 |
+
+As a check, every number and every span of code in the old pages was looked for in the new. Those missing were replaced measurements, a sample output and rephrasings.
+
+Two ways to the target were rejected. Moving the pages on storage and routing to the crates, and dropping the glossary, would take 1,800 words out of the count and leave an operator
+without reasons. Compressing further brings back the riddles. What is left is mostly limits and their remedies, so the manual shrinks when those are mended: the known issues alone take 2,400 words.

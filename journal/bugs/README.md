@@ -96,7 +96,7 @@ Older ones:
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used` | [tried](gaps-on-slow-paths.md); what helps one path harms another |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
-| [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls far behind among flooders, or once the machines that carry it are lost | **none**: both now show only on real machines | [floods are shed](../shedding-floods.md), which mends the first in simulation |
+| [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls short among flooders, and far behind once the machines that carry it are lost | **none**: both now show only on real machines | [floods are shed](../shedding-floods.md), and [the rate has doubled](../hundred-machines.md) |
 | [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause_on_every_seed` | partly mended; the rest is a cold search |
 | [S2](s2-gang-slows-a-refill.md) | a refill still waits for each packet that a gang delays | **none** that fails | eased by a larger credit |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_scheduled_mode` | mended from 24 s in the simulator, but not over the kernel's TCP |
