@@ -248,6 +248,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Kinds of relay](kinds-of-relay.md). A router that infers under what load each relay breaks. It lost to a simpler one, and was not merged.
 - [Shedding floods](shedding-floods.md) and [resting and proving](resting-and-proving.md). What a flood and an idle relay cost, calls that are held open, and a proof that was taken out again.
 - [Confining the fallback modes](confining-the-fallback.md). A part of a vast mesh that widens on a fixed clock.
+- [Attacking quiet datagrams, held calls and parts](attacking-quiet-datagrams.md). A clock that a neighbour could set back, and [the tests that changed](changed-tests/quiet-held-and-streams.md).
 - [Tunnels](tunnels.md). Ages without agreed clocks, and a window that lets no byte grow old.
 - [Where a reader begins](readers-starts.md). The oldest message, now, or a time.
 - [A quick tier of tests](test-tiers.md). Where the suite's time went, and how CI shares its cores.
