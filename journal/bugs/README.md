@@ -46,11 +46,16 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | not tried |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
+| small | a hung anchor keeps a site's `drain` from its later streams, and the error does not say which are closed | **none** | not tried |
+| small | the status is 0 for a moment after an anchor's folder is moved away | **none** | the anchor is rewritten within 6 s |
+| small | while `main`'s disk hangs, other streams' statuses blame their own | **none** | not tried |
+| small | [logs and clients' errors advise commands without `--stream`](an-overrule-hits-another-stream.md) | **none** | only `reinstate --stop` guards against that |
 | small | a reload waits while the mount of the node's own folder hangs | **none**; by reading | only TLS files are given up |
 | small | [commands wait beside bulk at the full rate or on a line that narrows, and idle streams cost a core](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
 | small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
 | path | [the router's own flood stops crowded relays after an outage](../confining-the-fallback.md) | `the_routers_own_floods_keep_to_a_part_in_an_outage` | its dials are not confined |
 | path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
+| path | a gang that turns and frames honest relays keeps the stream 3 s behind | **none** but `bench/workload field --attack perjure+mutiny --set ms=3000` | one simulated seed |
 | path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
 | path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
@@ -76,6 +81,7 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 - [Two failovers on a busy host](../election-timeout.md) made a producer wait 1.1 s, one before the shorter timeout and one after.
 - `stalled_readers_of_short_messages_take_little_memory...` once measured 806 MiB, against its limit of 800. That was not traced.
 - `live_messages_pass_a_backfill_on_a_link_that_narrows_over_the_real_transports` holds by its draw: 3 of 40 seeds wait over 5 s.
+- [A restarted sender once shed an honest relay, fronts count against no budget of frames, and one in 1,024 beacons of an old endpoint looks confined](../attacking-quiet-datagrams.md).
 - A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
 
 What was tried and held is in the journal's `siblings-*.md` files, and [each bug that was known at cdcd9d7f](known-at-cdcd9d7f.md) has a verdict.
