@@ -46,6 +46,18 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | not tried |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
+| small | a hung anchor keeps a site's `drain` from its later streams, and the error does not say which are closed | **none** | not tried |
+| small | the status is 0 for a moment after an anchor's folder is moved away | **none** | the anchor is rewritten within 6 s |
+| small | while `main`'s disk hangs, other streams' statuses blame their own | **none** | not tried |
+| small | [logs and clients' errors advise commands without `--stream`](an-overrule-hits-another-stream.md) | **none** | only `reinstate --stop` guards against that |
+| small | a reload waits while the mount of the node's own folder hangs | **none**; by reading | only TLS files are given up |
+| small | [commands wait beside bulk at the full rate or on a line that narrows, and idle streams cost a core](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
+| small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
+| path | [the router's own flood stops crowded relays after an outage](../confining-the-fallback.md) | `the_routers_own_floods_keep_to_a_part_in_an_outage` | its dials are not confined |
+| path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
+| path | a gang that turns and frames honest relays keeps the stream 3 s behind | **none** but `bench/workload field --attack perjure+mutiny --set ms=3000` | one simulated seed |
+| path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
+| path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
 | path | [stolen keys on shared lines](g4-pruned-flooding.md), if those are narrow or the leeches are quicker | `and_over_quic`, `lines_of_healed_relays_are_used_although...` | partly mended |
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
@@ -66,6 +78,10 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 - A broken handshake with a blank receiver group stopped one seed as `Unvouched`.
 - A late, slow stream makes each member of a group try the lead. The handovers end in the simulator, but that was not played in a mesh.
 - [Rows K21, K22 and K39](known-at-cdcd9d7f.md) did not repeat, or were only read.
+- [Two failovers on a busy host](../election-timeout.md) made a producer wait 1.1 s, one before the shorter timeout and one after.
+- `stalled_readers_of_short_messages_take_little_memory...` once measured 806 MiB, against its limit of 800. That was not traced.
+- `live_messages_pass_a_backfill_on_a_link_that_narrows_over_the_real_transports` holds by its draw: 3 of 40 seeds wait over 5 s.
+- [A restarted sender once shed an honest relay, fronts count against no budget of frames, and one in 1,024 beacons of an old endpoint looks confined](../attacking-quiet-datagrams.md).
 - A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
 
 What was tried and held is in the journal's `siblings-*.md` files, and [each bug that was known at cdcd9d7f](known-at-cdcd9d7f.md) has a verdict.
@@ -86,7 +102,7 @@ Older ones:
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used` | [tried](gaps-on-slow-paths.md); what helps one path harms another |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
-| [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls far behind among flooders, or once the machines that carry it are lost | **none**: both now show only on real machines | [floods are shed](../shedding-floods.md), which mends the first in simulation |
+| [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls short among flooders, and far behind once the machines that carry it are lost | **none**: both now show only on real machines | [floods are shed](../shedding-floods.md), and [the rate has doubled](../hundred-machines.md) |
 | [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause_on_every_seed` | partly mended; the rest is a cold search |
 | [S2](s2-gang-slows-a-refill.md) | a refill still waits for each packet that a gang delays | **none** that fails | eased by a larger credit |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_scheduled_mode` | mended from 24 s in the simulator, but not over the kernel's TCP |
@@ -130,6 +146,8 @@ A bug is fixed unless it is [listed above](#open).
 - [A plain call's refused messages were never compared](refused-messages-are-never-compared.md)
 - [`systemctl reload` skipped a revocation beside a broken file](reload-skips-a-revocation.md)
 - [A salvage passed over a damaged message, and took another stream's](salvage-passes-over-damage.md)
+- [An overrule hit another stream](an-overrule-hits-another-stream.md)
+- [A process that an `--exec` program had started outlived it](helper-outlives-its-program.md)
 
 ### Found since cdcd9d7f
 
