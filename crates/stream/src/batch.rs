@@ -112,14 +112,29 @@ pub fn commit_group<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<Batch> 
 
 /// Adds a batch's messages from position `first` on to `out`.
 pub fn unpack(bytes: &Bytes, first: u64, out: &mut Vec<Message>) -> Result<(), Malformed> {
-    let digest = Digest::of(bytes).short();
+    unpack_part(bytes, first, &mut { usize::MAX }, out).map(drop)
+}
+
+/// The same, until they have used up `room_bytes` of memory beside the batch. Returns the first position left out.
+pub fn unpack_part(
+    bytes: &Bytes,
+    first: u64,
+    room_bytes: &mut usize,
+    out: &mut Vec<Message>,
+) -> Result<Option<u64>, Malformed> {
+    let (digest, mut left_out) = (Digest::of(bytes).short(), None);
     let keep = |Seen { position, producer, seq, payload, accepted_unix_us, attributes, .. }: Seen| {
-        if position >= first {
+        if position >= first && *room_bytes == 0 {
+            left_out.get_or_insert(position);
+        } else if position >= first {
+            let memory_bytes = size_of::<Message>() + attributes.as_deref().map_or(0, Attributes::memory_bytes);
+            *room_bytes = room_bytes.saturating_sub(memory_bytes);
             let (producer, payload) = (bytes.slice_ref(producer.as_bytes()), bytes.slice_ref(payload));
             out.push(Message { position, producer, seq, payload, digest, accepted_unix_us, attributes });
         }
     };
-    walk(bytes, keep).map(drop)
+    walk(bytes, keep)?;
+    Ok(left_out)
 }
 
 /// Consecutive messages of one producer in a batch.

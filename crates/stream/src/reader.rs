@@ -4,14 +4,18 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use scree_log::{Cursor, Record, Span};
 
 use crate::absence::{Absence, Absences};
 use crate::backfill::Unwritten;
-use crate::batch::{Batch, unpack};
+use crate::batch::{Batch, unpack, unpack_part};
 use crate::store::invalid;
 use crate::wire::Reused;
 use crate::{Mark, Message, Overreach, ShortDigest, Stop, Store};
+
+/// What a read's messages may take beside their batches, unless it asks for more. Empty ones take thirty times their bytes.
+const UNPACKED_BYTES_MAX: usize = 768 << 10;
 
 /// How far readers may go. It comes from [`Receiver::horizon`](crate::Receiver::horizon), and changes whenever a
 /// reader that found nothing should try again.
@@ -151,6 +155,8 @@ pub struct Seen {
 pub struct Reader {
     store: Store,
     cursor: Cursor,
+    /// A batch that the cursor has passed, and the first of its positions that has yet to be given.
+    begun: Option<(Bytes, u64)>,
     allow_behind: bool,
     /// The position before its first, and the mark that it came with.
     resumed: (u64, Option<Seen>),
@@ -184,6 +190,7 @@ impl Reader {
         let cursor = Cursor::new(store.log(), position);
         Reader {
             cursor,
+            begun: None,
             store,
             allow_behind,
             resumed: (position - 1, None),
@@ -203,7 +210,7 @@ impl Reader {
     /// or lost.
     pub fn skip_through(&mut self, confirmed: u64, horizon: &Horizon) {
         if confirmed >= self.position() {
-            self.cursor.seek(confirmed + 1);
+            self.seek(confirmed + 1);
             self.unchecked.take_if(|seen| seen.position < horizon.pruned_through);
             self.rests_on_confirmation = true;
         }
@@ -211,7 +218,7 @@ impl Reader {
 
     /// The next position to be read.
     pub fn position(&self) -> u64 {
-        self.cursor.position()
+        self.begun.as_ref().map_or(self.cursor.position(), |&(_, next)| next)
     }
 
     /// The run of positions that are not held, from the next one that it needs and no further than `through`.
@@ -227,7 +234,8 @@ impl Reader {
         self.position() > end && self.unchecked.is_none_or(|seen| seen.position > end)
     }
 
-    /// Reads whole batches until it has `bytes_max` or more. If it gives nothing, wait for the horizon to change.
+    /// Reads batches until it has `bytes_max` or more, or as many messages as are fit to hold at once.
+    /// If it gives nothing, wait for the horizon to change.
     pub fn read(&mut self, horizon: &Horizon, bytes_max: usize) -> Result<Vec<Message>, ReadError> {
         let messages = self.read_if_allowed(horizon, bytes_max);
         self.cursor.rest();
@@ -268,7 +276,7 @@ impl Reader {
         }
         if let Some(seen) = self.unchecked {
             let checked = self.check(horizon, seen);
-            self.cursor.seek(start);
+            self.seek(start);
             let is_gone =
                 matches!(checked, Err(ReadError::Pruned { .. } | ReadError::Lost { .. } | ReadError::Unvouched { .. }));
             let is_waived = is_gone && self.rests_on_confirmation;
@@ -283,7 +291,7 @@ impl Reader {
         if start - 1 <= horizon.through && skips() {
             horizon.check_unambiguous(self.resumed.0, self.resumed.1)?;
         }
-        let messages = self.read_through(horizon, bytes_max).inspect_err(|_| self.cursor.seek(start))?;
+        let messages = self.read_through(horizon, bytes_max).inspect_err(|_| self.seek(start))?;
         if messages.is_empty() && start <= horizon.through {
             self.await_backfill(horizon, start)?;
         }
@@ -297,7 +305,7 @@ impl Reader {
             return Ok(Some(digest));
         }
         for place in position..=horizon.through.min(position + 1) {
-            self.cursor.seek(place);
+            self.seek(place);
             if let Some(record) = self.next_record(horizon)? {
                 let batch = Batch::parse(record.body).map_err(invalid)?;
                 self.checked = Some((batch.span(), batch.end.digest.short()));
@@ -323,14 +331,25 @@ impl Reader {
 
     fn read_through(&mut self, horizon: &Horizon, bytes_max: usize) -> io::Result<Vec<Message>> {
         let (mut messages, mut bytes) = (Vec::new(), 0);
+        let mut room_bytes = bytes_max.max(UNPACKED_BYTES_MAX);
         let through = horizon.unproven_from.map_or(horizon.through, |first| horizon.through.min(first - 1));
-        while self.position() <= through && (bytes < bytes_max || messages.is_empty()) {
+        while self.position() <= through && room_bytes > 0 && (bytes < bytes_max || messages.is_empty()) {
             let first = self.position();
-            let Some(record) = self.next_record(horizon)? else { break };
-            unpack(&record.body, first, &mut messages).map_err(invalid)?;
-            bytes += record.body.len();
+            let batch = match self.begun.take() {
+                Some((batch, _)) => Some(batch),
+                None => self.next_record(horizon)?.map(|record| record.body),
+            };
+            let Some(batch) = batch else { break };
+            bytes += batch.len();
+            let left_out = unpack_part(&batch, first, &mut room_bytes, &mut messages).map_err(invalid)?;
+            self.begun = left_out.map(|next| (batch, next));
         }
         Ok(messages)
+    }
+
+    fn seek(&mut self, position: u64) {
+        self.begun = None;
+        self.cursor.seek(position);
     }
 
     fn next_record(&mut self, horizon: &Horizon) -> io::Result<Option<Record>> {

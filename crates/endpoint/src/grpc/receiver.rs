@@ -32,9 +32,9 @@ impl receiver_server::Receiver for Api {
         let keepalive = wants_keepalives(&request).then(|| ReadResponse { is_keepalive: true, ..Default::default() });
         let wants_end_position = request.get_ref().wants_end_position;
         let name = request.get_ref().stream.clone();
-        let caller = in_stream(caller(&request), &self.0, &name)?;
-        let seat = caller.1.read_seat()?;
-        let events = read::open(self.0.receiving(&name)?, caller, decode_read(request.into_inner())?).await?;
+        let (rights, allowance) = in_stream(caller(&request), &self.0, &name)?;
+        let seat = allowance.read_seat()?;
+        let events = read::open(self.0.receiving(&name)?, rights, decode_read(request.into_inner())?).await?;
         let mut lease = (String::new(), 0);
         let responses = ReceiverStream::new(events).flat_map(move |event| {
             let _seat = &seat;

@@ -17,7 +17,6 @@ use super::readers::{Call, Service};
 use crate::access::{Right, Rights};
 use crate::call_error::{CallError, Cause};
 use crate::leadership::stepped_down;
-use crate::service::Allowance;
 
 /// A response ends with the message that fills this, so it is well within the 4 MiB that clients take by default.
 const RESPONSE_BYTES_MAX: usize = 256 << 10;
@@ -25,8 +24,6 @@ const RESPONSE_BYTES_MAX: usize = 256 << 10;
 const FIRST_RESPONSE_BYTES_MAX: usize = 4 << 10;
 /// The most that the API's encoding adds to a message's name, payload and attributes.
 const FRAMING_BYTES_MAX: usize = 72;
-/// A reader that holds more while it takes a batch, as one of very many short messages, needs room for it.
-const BATCH_BYTES_FREE: usize = 3 << 19;
 /// A reader that may be behind does not count on a sender. It waits at a hole only while backfills come this often.
 const BACKFILL_WAIT_MAX: Duration = Duration::from_secs(10);
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -64,11 +61,7 @@ pub enum Event {
 type Outcome = Result<Event, CallError>;
 
 /// The read lasts until the result is dropped.
-pub async fn open(
-    service: &Service,
-    (rights, allowance): (Rights, Allowance),
-    request: Request,
-) -> Result<mpsc::Receiver<Outcome>, CallError> {
+pub async fn open(service: &Service, rights: Rights, request: Request) -> Result<mpsc::Receiver<Outcome>, CallError> {
     rights.require(Right::Read)?;
     if request.from_position == 0 {
         return Err(Cause::BadRequest.with("positions start at 1"));
@@ -91,7 +84,7 @@ pub async fn open(
             () = responses.closed() => return,
             error = call.term.clone().await_end() => Err(error),
             Err(error) = beat(&call, request.heartbeat_gap, &responses) => Err(error),
-            end = take_turn(&call, &request, (rights, allowance), displaced, subscription, &responses) => end,
+            end = take_turn(&call, &request, rights, displaced, subscription, &responses) => end,
         };
         responses.send(last.map(Event::End)).await.ok();
     });
@@ -144,7 +137,7 @@ async fn beat(call: &Call, gap: Option<Duration>, responses: &mpsc::Sender<Outco
 async fn take_turn(
     call: &Call,
     request: &Request,
-    caller: (Rights, Allowance),
+    rights: Rights,
     mut displaced: Option<watch::Receiver<()>>,
     (horizons, question): (watch::Receiver<Horizon>, Question),
     responses: &mpsc::Sender<Outcome>,
@@ -173,7 +166,7 @@ async fn take_turn(
     tokio::select! {
         biased;
         error = displacement => error,
-        end = follow(call, request, caller, reader, horizons, question, responses) => end,
+        end = follow(call, request, rights, reader, horizons, question, responses) => end,
     }
 }
 
@@ -222,7 +215,7 @@ async fn await_lease(call: &Call, request: &Request) -> Result<(Appointment, wat
 async fn follow(
     call: &Call,
     request: &Request,
-    (rights, allowance): (Rights, Allowance),
+    rights: Rights,
     mut reader: Reader,
     mut horizons: watch::Receiver<Horizon>,
     question: Question,
@@ -259,7 +252,9 @@ async fn follow(
             Err(error) => return Err(call.turn_away(&request.reader, error).await),
         };
         let dry = messages.is_empty() || reader.position() > through;
-        send_batch(messages, &mut response_bytes_max, &allowance, responses).await?;
+        for response in split(messages, &mut response_bytes_max) {
+            responses.send(Ok(response)).await.map_err(|_| gone())?;
+        }
         if let Some(end) = end.filter(|&end| request.after.as_ref().is_some_and(|mark| mark.position > end)) {
             return Err(Cause::Refused.with(format!("the mark cannot be checked: this receiver ends at {end}")));
         }
@@ -308,29 +303,6 @@ async fn await_change(horizons: &mut watch::Receiver<Horizon>, stuck: Option<Stu
             hole.last + 1
         ))
     })?
-}
-
-/// Without room for all, the call ends after those that need none, so that a reader that calls again still gets on.
-async fn send_batch(
-    mut messages: Vec<Message>,
-    response_bytes_max: &mut usize,
-    allowance: &Allowance,
-    responses: &mpsc::Sender<Outcome>,
-) -> Result<(), CallError> {
-    let (mut bytes, mut free_count) = (0, 0);
-    for message in &messages {
-        bytes +=
-            size_of::<Message>() + message.payload.len() + message.attributes().map_or(0, Attributes::memory_bytes);
-        free_count += usize::from(bytes <= BATCH_BYTES_FREE);
-    }
-    let room = (free_count < messages.len()).then(|| allowance.bulk(bytes)).transpose();
-    if room.is_err() {
-        messages = messages.drain(..free_count).collect();
-    }
-    for response in split(messages, response_bytes_max) {
-        responses.send(Ok(response)).await.map_err(|_| gone())?;
-    }
-    room.map(drop)
 }
 
 /// A batch names its producer once and a response does so for each message, so one batch can fill many responses.

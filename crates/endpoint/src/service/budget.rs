@@ -29,7 +29,7 @@ const WINDOWS_BYTES: usize = 256 << 20;
 const WINDOWS_SHARE: usize = 32;
 pub const WINDOW_BYTES_MIN: usize = 128 << 10;
 
-/// For long requests while they come in, and for large batches while a reader takes them.
+/// For long requests while they come in.
 const BULK_BYTES: usize = 128 << 20;
 /// A request that is no longer needs none of that, so that no bulk can hold up a command.
 pub const SHORT_REQUEST_BYTES_MAX: usize = 4 << 10;
@@ -38,7 +38,7 @@ const PARKED_BYTES: usize = 128 << 20;
 
 /// Further calls of each kind are turned away until one ends.
 const SUBMITS_MAX: usize = 16_000;
-/// A stalled one holds about three responses.
+/// A stalled one holds one read of the log, and about three responses.
 const READS_MAX: usize = 256;
 const REFLECTIONS_MAX: usize = 64;
 

@@ -180,7 +180,7 @@ async fn stalled_readers_of_short_messages_take_little_memory_and_stop_no_other(
     }
     assert!(mesh.succeed("read --from 2", "") == "\n".repeat(190_000));
     let peak = peak_mib(&mut mesh, "receiver");
-    assert!(peak < 800, "{peak} MiB");
+    assert!(peak < 400, "{peak} MiB");
 }
 
 #[test]

@@ -95,3 +95,30 @@ fn the_mark_before_a_write_in_doubt_is_checked_although_its_batch_is_not_held() 
     assert!(matches!((check(last), check(foreign(last))), (Ok(true), Err(ReadError::OtherHistory { .. }))));
     Ok(())
 }
+
+#[test]
+fn a_batch_of_very_many_messages_is_read_in_parts_and_can_be_left_in_the_middle() -> Outcome {
+    const COUNT: usize = 30_000;
+    let world = &mut world_with(Settings { window_messages: 100_000, ..settings() })?;
+    world.followers.clear();
+    world.twins.guests = vec!["last"];
+    let first = sender_report(world).synced_through + 1;
+    let last = first + COUNT as u64 - 1;
+    assert_eq!(sender(world).handle_submit("last", 1, &vec![[]; COUNT]), None);
+    world.run_until("its output", |world| receiver(world).horizon().through == last)?;
+
+    let process = world.receiver.process.as_ref().unwrap();
+    let horizon = process.endpoint.horizon();
+    let whole = process.store.reader(first, false).read(&horizon, usize::MAX).unwrap();
+    let mut reader = process.store.reader(first, false);
+    let parts = Vec::from_iter(std::iter::from_fn(|| reader.read(&horizon, 1).ok().filter(|it| !it.is_empty())));
+    assert!(parts.iter().all(|part| size_of_val(&part[..]) < 1 << 20));
+    assert!(whole.len() == COUNT && parts.concat() == whole);
+
+    let mut reader = process.store.reader(first, false);
+    let given = reader.read(&horizon, 1).unwrap().len() as u64;
+    assert!(reader.position() == first + given && !reader.has_passed(last));
+    reader.skip_through(last - 1, &horizon);
+    assert!(reader.read(&horizon, 1).unwrap().iter().map(|it| it.position).eq([last]));
+    Ok(())
+}
