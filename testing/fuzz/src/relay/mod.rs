@@ -5,6 +5,7 @@
 
 pub mod flooding;
 pub mod fronts;
+pub mod parts;
 mod step;
 mod stock;
 #[cfg(test)]
