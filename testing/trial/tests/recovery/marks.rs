@@ -104,7 +104,7 @@ fn a_batch_of_very_many_messages_is_read_in_parts_and_can_be_left_in_the_middle(
     world.twins.guests = vec!["last"];
     let first = sender_report(world).synced_through + 1;
     let last = first + COUNT as u64 - 1;
-    assert_eq!(sender(world).handle_submit("last", 1, &vec![[]; COUNT]), None);
+    assert_eq!(sender(world).handle_submit("last", 1, &[[]; COUNT]), None);
     world.run_until("its output", |world| receiver(world).horizon().through == last)?;
 
     let process = world.receiver.process.as_ref().unwrap();
