@@ -1,7 +1,7 @@
 # An election timeout that follows the leader's hiccups
 
 **Summary.** A follower waited a random 150 to 300 ms for its leader. It now waits 100 ms on a quiet machine, and up to 300 where leaders have lately stalled and come back.
-The simulated longest wait of a failover fell from 237-499 ms to 167-239. **With real processes on a crowded host it is still 440 ms or more at the sender, where the target is 350.**
+The simulated longest wait of a failover fell from 237-499 ms to 167-239. **With real processes on a crowded host it was 317 and 369 ms in the last two runs, where the target is 350.**
 
 ## The problem
 
@@ -39,7 +39,24 @@ Both builds ran at the same time on four cores of a host with a load average of 
 | the longest wait, ms | 660 / 1,121 / 748 | **1,127** / 526 / 470 |
 | elections in 100 s without a fault, beside 16 busy loops (one run) | 0 | 0 |
 
-The two waits of 1.1 s were not traced, and twelve faults under the lab had none over 524 ms. **`failover` itself, with 600 relays, was not run.**
+The two waits of 1.1 s were probably [lookups](#the-rare-long-wait), and twelve faults under the lab had none over 524 ms. **`failover` itself, with 600 relays, was not run.**
+
+## The rare long wait
+
+Three runs of 60 s on the same mesh, with 14 faults each, had longest waits of 567, 829 and 423 ms. The first two were traced, each to one producer at a new sender, while the others went on after 300 ms.
+Its first request repeated a saved message, as one in 32 of the audit's do. A new call knows no checksums, so the sender looked that one up. It hashed and unpacked the whole file up to there, which took 330 and 600 ms.
+Only two lookups run at once, so a few more would explain 1.1 s. That wait itself did not recur.
+
+A walk back now unpacks the last 1,024 positions, and then seven times as far as it has come. It still reads the file from its start, but only checks the records before.
+
+| | before | now |
+|---|---|---|
+| from a first request with a repeat until it is accepted: median; longest, ms (one run each, 22 and 28 requests) | 91; 333 | 34; 149 |
+| the same without a repeat | 16; 31 | 17; 48 |
+| the longest wait of a run, ms | 567 / 829 / 423 | 317 / 369 |
+
+The host's load average ranged from 30 to 170, and was lowest for the runs with 423 and 317. **The cost:** a lookup that goes far back passes over its first file two or three times more.
+To enter the file from its end would save the rest. That was not built: a scan from an arbitrary offset can take part of a payload for a record.
 
 ## What is left
 

@@ -17,6 +17,10 @@ use crate::store::invalid;
 use crate::{ProducerId, Store};
 
 const RESULTS_MAX: usize = 3;
+/// Most repeats are of the last few messages, and to pass over a batch costs far less than to unpack it. So a walk back
+/// covers this many positions, or so many times as far as it has come.
+const STRIDE_MIN: u64 = 1024;
+const STRIDE_GROWTH: u64 = 7;
 
 /// Belongs to one call. It holds only facts about the stream, which stay true for as long as its sender runs.
 pub struct Lookup {
@@ -178,7 +182,9 @@ impl Lookup {
             self.missing = Some(next);
             return Ok(from);
         };
-        let span = if is_back { Span::new(segment.first, next) } else { Span::new(next, segment.last) };
+        let stride = STRIDE_MIN.max(saved.position.saturating_sub(next).saturating_mul(STRIDE_GROWTH));
+        let earliest = segment.first.max(next.saturating_sub(stride));
+        let span = if is_back { Span::new(earliest, next) } else { Span::new(next, segment.last) };
         let target = if is_back { goal } else { saved.seq.min(goal + LOOKUP_CHECKSUMS_MAX as u64 - 1) };
         let mut to = Count { position: if is_back { span.first - 1 } else { span.last }, ..from };
         let (mut cursor, mut steps, mut messages) = (Cursor::new(log, span.first), VecDeque::new(), Vec::new());

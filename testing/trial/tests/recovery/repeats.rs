@@ -56,6 +56,25 @@ fn pruned_repeats_are_compared_after_a_restart() -> Outcome {
 }
 
 #[test]
+fn repeats_are_compared_at_any_distance_within_one_file() -> Outcome {
+    let settings = Settings { segment_bytes: 1 << 20, window_messages: 20_000, ..settings() };
+    let world = &mut world_with_guests(settings)?;
+    for first in (1..12_000).step_by(500) {
+        assert_eq!(send(world, "open", first..=first + 499), None);
+        assert_eq!(sender(world).handle_submit("filler", first / 500 + 1, &[b"x"]), None);
+        world.run_for(Duration::from_millis(20))?;
+    }
+    world.run_for(A_WHILE)?;
+    restart(world)?;
+    // Round the ends of the first two strides too.
+    for seq in [12_000, 6000, 1].into_iter().chain(10_970..10_985).chain(3805..3825) {
+        assert_eq!(send(world, "close", seq..=seq), Some(Reason::Conflict), "{seq}");
+        assert_eq!(send(world, "open", seq..=seq), None, "{seq}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_bookmark_among_pruned_messages_is_verified_one_message_at_a_time() -> Outcome {
     let world = &mut world_with_guests(settings())?;
     assert_eq!(send(world, "open", 1..=9), None);
