@@ -62,4 +62,23 @@ That can add a few milliseconds to the p99, and not 25. The stored checksums are
 ## After a pause of 20 s
 
 Over two honest paths, the first new message was output 0.13 s after the sender resumed, and 0.19 s after the receiver did. So the endpoints are not what takes 1.4 to 4 s under attack.
-The simulator, with modelled links and free CPU, has 0.23 and 0.27 s on `field`, and 0.29 and 0.79 among scapegoats. That leaves the real transports' redials, and relays that share their cores. Neither was traced.
+The simulator, with modelled links and free CPU, has 0.23 and 0.27 s on `field`, and 0.29 and 0.79 among scapegoats.
+
+**It is not the redials. The return wakes the whole mesh, whose relays share their cores, just when the router tries its first paths.**
+These are `bench/recovery`'s two rows among scapegoats, on seed 89108 and 16 cores of a busy host, with a line of log at each step:
+
+| seconds after the end resumes | the receiver, three runs | the sender, one run |
+|---|---|---|
+| The sender has the receiver's beacon, is back on the router, and sends a beacon of its own | 0.12 to 0.16 | |
+| A flood is first answered | 0.6 to 0.7 | 0.3, and two more follow |
+| Data flows | 1.1 to 1.5 | 0.9 |
+| The row's `first` | 2.1 to 2.2 | 3.9 |
+| Relays that wait for a core in the first 0.8 s, and afterwards (one run each) | 220 to 485; 6 to 24 | 75 to 240; 7 to 48 |
+| Connections that relays give up in the first second | about 2,300 | about 600 |
+
+So the transports carry the news across the mesh in 0.16 s. Two beacons and a flood, or three floods and 2,200 dials, then cost the relays 8 to 11 s of CPU. Hardly any data arrives meanwhile, and links that are only starved are closed.
+The simulator agrees, though it ran the router that keeps beliefs by proofs. With free CPU the receiver's row saves 49,000 messages in its first second over the real transports, and 48,000 over modelled links. With `--machines host16` it saves none, and under 12,000 in three seconds.
+
+The rest of `first` is the backlog. That figure is the *last* save of the messages that fell due in one tenth of a second. After the sender's pause all producers offer 20 s at once, and the median of that tenth was saved after 2.3 s.
+
+Nothing was changed. Left to try: no flood while a beacon spreads, no blame for what is lost meanwhile, and one beacon in place of two.

@@ -125,6 +125,7 @@ A bug is fixed unless it is [listed above](#open).
 
 ### Found since c8e918b0
 
+- [Readers unpacked whole batches before any budget was asked](readers-unpack-whole-batches.md)
 - [A receiver that had found a fork was allowed to prune again](forked-receiver-may-prune.md)
 - [A reader's lag began anew on a new disk](reader-lag-restarts-on-a-new-disk.md)
 - [A plain call's refused messages were never compared](refused-messages-are-never-compared.md)
