@@ -19,3 +19,7 @@ and whose processors differ. The sender had 8 cores, and the receiver and the lo
 
 **The rate has doubled, but is not quite held, and the p99 is three times too long for 1,000 machines.** The prototype of c8e918b0 with a stock of proved paths had 725 to 1,054 ms on other seeds, and this build has no stock.
 A sender that loses half of its time halves the stream, although it uses only one of its eight cores. One relay host was missing from the last two runs, and the injector lagged by 1, 3 and 8 s.
+
+## With the router that proves relays
+
+The simulator has the new router level with the old one among 20,000 relays, but it is several times too kind there. Do its scouts overload real cores, or do its proofs make up for the missing stock?
