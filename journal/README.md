@@ -218,6 +218,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Trying to break the guarantee](breaking-the-guarantee.md). False timeouts, four smaller defects, and what the proof still assumes.
 - [Reviewing the corridors](reviewing-corridors.md). Ten defects in the hand-over and its reports, and what is left.
 - [Attacking the fast router](attacking-the-router.md). Kinds that had lost their teeth, five new ones, and what still bites.
+- [Attacking its trust](attacking-trust.md). Gangs that choose their story, and pass every test of a path.
 - [Faulty links for 600 real processes](lab-links.md). Stamp at the writer, hold at the reader.
 - [The kernel's own TCP in the lab](kernel-network.md). Namespaces, TUN devices, and a cost for each packet.
 - [Making SIGKILL a power cut](lab-power-cuts.md). Undoing what was not synced.
