@@ -42,10 +42,10 @@ Fading the scouts as the backlog ages made the case of `packets=6` worse, at 3.2
 `audition+churn+falter` is the one reply under which proofs do worse than no proofs. A router that hides its scouts' size
 once proofs are betrayed caught up with `packets=6`. But on seed 202 with `packets=50` it was 10 s behind after 20 s, where
 the earlier router stays within 1.2 s. With small first packets throughout, and no alibi from a proof, that seed stayed
-within 1.6 s. No version was shown to hold on both.
+within 1.6 s, but `packets=6` was 5 s behind after 10 s. No version was shown to hold on both.
 
-A stalled router keeps its turn for long. Its first bar is 48 kbit/s, which a trickle pays, and in the stall under
-`perjure+mutiny` the stream was still more than 50 s behind at the end of the first minute. By the code its turn ends
-after 60 s behind.
+Before the mends, the stall under `perjure+mutiny` reached the fallback modes on seed 202. The router stopped sending about
+9 s into it, and 18 s later the stream moved again, at 9,500 messages a second up to second 70. On seed 201 the router
+still had the turn after 20 s of stall. The likely reason is that a trickle paid its first bar, which is 48 kbit/s.
 
 Growth of the sender's memory was not tested, and there was no search for panics beyond these runs.
