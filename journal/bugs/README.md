@@ -79,7 +79,6 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 - A late, slow stream makes each member of a group try the lead. The handovers end in the simulator, but that was not played in a mesh.
 - [Rows K21, K22 and K39](known-at-cdcd9d7f.md) did not repeat, or were only read.
 - [Two failovers on a busy host](../election-timeout.md) made a producer wait 1.1 s, one before the shorter timeout and one after.
-- `stalled_readers_of_short_messages_take_little_memory...` once measured 806 MiB, against its limit of 800. That was not traced.
 - `live_messages_pass_a_backfill_on_a_link_that_narrows_over_the_real_transports` holds by its draw: 3 of 40 seeds wait over 5 s.
 - [A restarted sender once shed an honest relay, fronts count against no budget of frames, and one in 1,024 beacons of an old endpoint looks confined](../attacking-quiet-datagrams.md).
 - A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
@@ -146,6 +145,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A plain call's refused messages were never compared](refused-messages-are-never-compared.md)
 - [`systemctl reload` skipped a revocation beside a broken file](reload-skips-a-revocation.md)
 - [A salvage passed over a damaged message, and took another stream's](salvage-passes-over-damage.md)
+- [Readers unpacked whole batches before any budget was asked](readers-unpack-whole-batches.md)
 - [An overrule hit another stream](an-overrule-hits-another-stream.md)
 - [A process that an `--exec` program had started outlived it](helper-outlives-its-program.md)
 
