@@ -56,6 +56,7 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | path | [the router's own flood stops crowded relays after an outage](../confining-the-fallback.md) | `the_routers_own_floods_keep_to_a_part_in_an_outage` | its dials are not confined |
 | path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
 | path | a gang that turns and frames honest relays keeps the stream 3 s behind | **none** but `bench/workload field --attack perjure+mutiny --set ms=3000` | one simulated seed |
+| path | [an end's return from a pause starves relays that share cores](../endpoint-stages.md) | **none**; `bench/recovery` measures it | traced; one beacon, and no flood beside it |
 | path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
 | path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
@@ -78,7 +79,7 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 - A broken handshake with a blank receiver group stopped one seed as `Unvouched`.
 - A late, slow stream makes each member of a group try the lead. The handovers end in the simulator, but that was not played in a mesh.
 - [Rows K21, K22 and K39](known-at-cdcd9d7f.md) did not repeat, or were only read.
-- [Two failovers on a busy host](../election-timeout.md) made a producer wait 1.1 s, one before the shorter timeout and one after.
+- [Two failovers on a busy host](../election-timeout.md) made a producer wait 1.1 s. That was probably the lookup of a repeat, which is quicker now.
 - `live_messages_pass_a_backfill_on_a_link_that_narrows_over_the_real_transports` holds by its draw: 3 of 40 seeds wait over 5 s.
 - [A restarted sender once shed an honest relay, fronts count against no budget of frames, and one in 1,024 beacons of an old endpoint looks confined](../attacking-quiet-datagrams.md).
 - A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
