@@ -55,7 +55,7 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
 | path | [the router's own flood stops crowded relays after an outage](../confining-the-fallback.md) | `the_routers_own_floods_keep_to_a_part_in_an_outage` | its dials are not confined |
 | path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
-| path | a gang that turns and frames honest relays keeps the stream 3 s behind | **none** but `bench/workload field --attack perjure+mutiny --set ms=3000` | one simulated seed |
+| path | [a gang that turns and frames honest relays keeps the stream 2 to 4.5 s behind](../attacking-trust.md) | **none** but `bench/workload field --attack perjure+mutiny --set ms=3000` | one simulated seed |
 | path | [an end's return from a pause starves relays that share cores](../endpoint-stages.md) | **none**; `bench/recovery` measures it | traced; one beacon, and no flood beside it |
 | path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
 | path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |
