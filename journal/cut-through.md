@@ -34,3 +34,11 @@ The run at 375 ms coincided with a build on the same machine, and did not recur.
 In a real run 4,300 fronts came each second, 4,070 were completed by the next hop, and 25 were taken back. A run in which every other relay spoke version 4 had no violation.
 
 It does nothing for shards under 60 KB, so a router that sends smaller ones loses both its cost and its gain.
+
+On a quiet 32-core machine, 73f9079d took turns with itself without fronts (`takes_front` false), without link-time optimisation. These are the median / p99 / cores of `field --seconds 20` on seeds 52301 to 52303.
+
+| Whole shards | 64.2 / 82 / 12.8 | 68.9 / 105 / 13.1 | 65.5 / 82 / 12.6 |
+|---|---|---|---|
+| **Cut-through** | 64.9 / 79 / 13.9 | 63.6 / 89 / 12.6 | 62.9 / 75 / 14.1 |
+
+The p99 was lower in all three pairs, though within the spread, for about 0.7 cores. The wait comes before the cores, so it stays.

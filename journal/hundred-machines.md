@@ -23,3 +23,13 @@ A sender that loses half of its time halves the stream, although it uses only on
 ## With the router that proves relays
 
 The simulator has the new router level with the old one among 20,000 relays, but it is several times too kind there. Do its scouts overload real cores, or do its proofs make up for the missing stock?
+
+The same job ran on a new set of machines, which lost far more time to their neighbours. Hosts had 25 s to settle, and not 50.
+
+| Build | Stolen from the sender, the receiver | Saved a second | p50, ms | p99, ms |
+|---|---|---|---|---|
+| The new router, at 6e1c6794 of its branch | 8%, 19% | 41,354 | 4,280 | 7,094 |
+| 4ae5ca88 | 26%, 11% | 30,731 | 5,722 | 14,877 |
+
+**That ranks nothing,** since the stolen time differs as much as the builds. The new router fell 7 s behind in its first 20 s, and was catching up at the end. Its scouts added few datagrams: 973 a second
+on the median host, against 935. In all five runs the waits follow the time that is stolen from the endpoints, so that is the next thing to trace. No run broke a promise.

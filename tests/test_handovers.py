@@ -180,7 +180,9 @@ def test_a_standby_is_refused_after_a_rollback_until_the_name_is_reset(plant, st
         kill(plant, node)
         shutil.copytree(plant.path(node, "data"), folder / f"{node}.backup")
         plant.start(stack, node)
-    send(plant, 2)
+    # The second commit notes that the first was saved. Until then the anchor has it, and no restore loses it.
+    send(plant, 1)
+    send(plant, 1)
     for node in ends:
         kill(plant, node)
         shutil.rmtree(plant.path(node, "data"))
