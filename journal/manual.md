@@ -47,7 +47,7 @@ Signals stood in for `systemctl`, and Ansible was not run. Every procedure worke
 
 ## A second cut, for 0.6.0
 
-With streams and tunnels the manual had 25,800 words (`cat README.md docs/*.md | wc -w`), against a target of 19,000. It now has about 21,300, so **the target is missed.**
+With streams and tunnels the manual had 25,800 words (`cat README.md docs/*.md | wc -w`), against a target of 19,000. It now has about 21,400, so **the target is missed.**
 
 | change | words |
 |---|---|

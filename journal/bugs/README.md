@@ -51,6 +51,7 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | small | while `main`'s disk hangs, other streams' statuses blame their own | **none** | not tried |
 | small | [logs and clients' errors advise commands without `--stream`](an-overrule-hits-another-stream.md) | **none** | only `reinstate --stop` guards against that |
 | small | a reload waits while the mount of the node's own folder hangs | **none**; by reading | only TLS files are given up |
+| small | [groups have a median 2 to 6 ms longer than at c8e918b0](../election-timeout.md#on-a-quiet-machine) | **none**; `failover` measures it | not traced |
 | small | [commands wait beside bulk at the full rate or on a line that narrows, and idle streams cost a core](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
 | small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
 | path | [the router's own flood stops crowded relays after an outage](../confining-the-fallback.md) | `the_routers_own_floods_keep_to_a_part_in_an_outage` | its dials are not confined |
