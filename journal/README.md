@@ -245,6 +245,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Commands beside bulk](paced-bulk.md). Parts, a window of one round trip, and when held bulk counts as a backlog.
 - [Several streams](several-streams.md). Roles apart from sites, the carrier, and the daemon that hosts them.
 - [Proved relays](proved-relays.md). A router that prices relays by delivered load: far better against three gangs, worse against two, and not merged.
+- [Trust and scouts](trust-and-scouts.md). A router that trusts only delivered load: several times better against most gangs, worse against two, and not merged.
 - [Quiet datagrams](quiet-datagrams.md) and [cut-through](cut-through.md). What a relay wakes for, and passing on half a shard before the rest has come.
 - [Kinds of relay](kinds-of-relay.md). A router that infers under what load each relay breaks. It lost to a simpler one, and was not merged.
 - [Shedding floods](shedding-floods.md) and [resting and proving](resting-and-proving.md). What a flood and an idle relay cost, calls that are held open, and a proof that was taken out again.
