@@ -2,7 +2,7 @@
 
 **The router is unchanged.** A design that trusts a relay only for delivered load cut the p99 under `nursery`, `leak`, `bait` and `drip` two to eight
 times. It was not merged, because five simulated tests fail and two attacks do better against it. It also misses nearly all of its targets.
-All figures are simulated with `--machines host32`, and each is one run. Tuning used seeds 1 and 2.
+Figures are simulated with `--machines host32` unless they say otherwise, and each is one run. Tuning used seeds 1 and 2.
 
 ## The problem
 
@@ -42,6 +42,25 @@ The first version also gave these on seed 201, with today's in brackets: `warp` 
 `mutiny` 685 (788), long links 289 (258), and the jump 91 (130). Two of six light, unseen meshes were worse, by up to 2.4 times. A start among traitors waits
 0.5 to 1.7 s. Among 20,000 relays it was level with today's router or a little worse.
 
+## On real processes
+
+A quiet 32-core machine ran each for 20 s, in turn, without link-time optimisation. Cells are the median / p99 / cores of one run. No finished run broke a promise.
+
+| Workload, seed | c8e918b0 | With scouts, first version |
+|---|---|---|
+| `nursery`, 52201 | 355 / 767 / 12.6 | 72 / 153 / 13.2 |
+| `bait`, 52202 | 489 / 1,088 / 11.6 | 72 / 136 / 12.8 |
+| `turncoat`, 52202 | 80 / 345 / 13.7 | 76 / 203 / 12.1 |
+| `blackout`, 52203 | 78 / 737 / 12.6 | 74 / 164 / 10.8 |
+| `field`, 52201 | 64 / 78 / 13.1 | 68 / 86 / 12.8 |
+| `corvane`, 52203 | 48 / 56 / 10.8 | 53 / 67 / 12.2 |
+
+Today's router, at 1b97cdb2, had these on seeds 52401 to 52403: `field` 62 / 73, 67 / 80 and 63 / 78; `nursery` 694 / 1,252, 530 / 927 and 514 / 937; and on one seed each,
+`leak` 274 / 1,411, `drip` 129 / 580 and `bait` 253 / 839.
+
+The runs beside those gave no figures: they were of a draft that needed two settings from the environment, and aborted without them. So the version without scouts
+has only run `scree-lab demo --seconds 5`, where it kept the rate and the promises.
+
 ## What each part gains
 
 These are the steps as they were taken, on seed 1. Several changed more than one thing.
@@ -67,7 +86,7 @@ results above favour them under `nursery`, `bait` and `blackout`.
 
 ## The tests
 
-These fail without scouts, of 460 in `scree-mesh` and `scree-sim`. No other crate's tests were run, and this version never ran on real processes.
+These fail without scouts, of 460 in `scree-mesh` and `scree-sim`. No other crate's tests were run.
 
 | Test | Why |
 |---|---|
