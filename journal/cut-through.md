@@ -35,7 +35,7 @@ In a real run 4,300 fronts came each second, 4,070 were completed by the next ho
 
 It does nothing for shards under 60 KB, so a router that sends smaller ones loses both its cost and its gain.
 
-On a quiet 32-core machine, 73f9079d took turns with itself without fronts (`takes_front` false), without link-time optimisation. These are the median / p99 / cores of `field --seconds 20` on seeds 52301 to 52303.
+On a quiet 32-core machine, 84639e18 took turns with itself without fronts (`takes_front` false), without link-time optimisation. These are the median / p99 / cores of `field --seconds 20` on seeds 52301 to 52303.
 
 | Whole shards | 64.2 / 82 / 12.8 | 68.9 / 105 / 13.1 | 65.5 / 82 / 12.6 |
 |---|---|---|---|

@@ -74,11 +74,11 @@ Questions go out one at a time, so a producer that asks just after another waits
 
 ## On a quiet machine
 
-`failover --seconds 20` on 32 cores, seeds 52101 to 52103, in turn, without link-time optimisation. d4aa0738 has the new timeout, but not the quicker lookup of repeats.
+`failover --seconds 20` on 32 cores, seeds 52101 to 52103, in turn, without link-time optimisation. 58ffcaa1 has the new timeout, but not the quicker lookup of repeats.
 
 | ms | Median | p99 | Longest wait | Longest gap in the output |
 |---|---|---|---|---|
 | c8e918b0 | 56, 55, 56 | 388, 362, 240 | 504, 451, 288 | 245, 236, 248 |
-| d4aa0738 | 61, 57, 62 | 338, 285, 345 | 505, 406, 450 | 152, 151, 188 |
+| 58ffcaa1 | 61, 57, 62 | 338, 285, 345 | 505, 406, 450 | 152, 151, 188 |
 
 The gap is shorter, and the waits are not. **The median is 2 to 6 ms longer.** It was as long without cut-through, and the cause is not traced.

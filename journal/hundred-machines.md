@@ -13,8 +13,8 @@ and whose processors differ. The sender had 8 cores, and the receiver and the lo
 
 | Build | Stolen from the sender | Saved a second | p50, ms | p99, ms | Median host busy | Its datagrams a second |
 |---|---|---|---|---|---|---|
-| 4ae5ca88 | **55%** | 19,551 | 10,584 | 25,051 | 45% | 850 |
-| 4ae5ca88, with the sender on another machine | 2% | 37,888 | 607 | 1,808 | 50% | 1,118 |
+| 581880fd | **55%** | 19,551 | 10,584 | 25,051 | 45% | 850 |
+| 581880fd, with the sender on another machine | 2% | 37,888 | 607 | 1,808 | 50% | 1,118 |
 | c8e918b0, on those machines | 1% | 17,714 | 14,754 | 33,063 | 64% | 1,845 |
 
 **The rate has doubled, but is not quite held, and the p99 is three times too long for 1,000 machines.** The prototype of c8e918b0 with a stock of proved paths had 725 to 1,054 ms on other seeds, and this build has no stock.
@@ -28,8 +28,8 @@ The same job ran on a new set of machines, which lost far more time to their nei
 
 | Build | Stolen from the sender, the receiver | Saved a second | p50, ms | p99, ms |
 |---|---|---|---|---|
-| The new router, at 6e1c6794 of its branch | 8%, 19% | 41,354 | 4,280 | 7,094 |
-| 4ae5ca88 | 26%, 11% | 30,731 | 5,722 | 14,877 |
+| [A draft with scouts](trust-and-scouts.md), which was not merged | 8%, 19% | 41,354 | 4,280 | 7,094 |
+| 581880fd | 26%, 11% | 30,731 | 5,722 | 14,877 |
 
 **That ranks nothing,** since the stolen time differs as much as the builds. The new router fell 7 s behind in its first 20 s, and was catching up at the end. Its scouts added few datagrams: 973 a second
 on the median host, against 935. In all five runs the waits follow the time that is stolen from the endpoints, so that is the next thing to trace. No run broke a promise.

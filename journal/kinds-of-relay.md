@@ -61,4 +61,4 @@ seconds, a threefold price on shared relays cost 21% and quicker proofs cost 20%
 - A wrong guess: forged timeouts were to come early, which would convict their author. The gang waits for its deadline.
 - The sleeper kind learnt `mutiny`, but half a second was too short to find an honest path, so the wait stayed at 600 to 700 ms.
 
-[The code](patches/kinds-of-relay.patch) is the second version, as a patch against 25220664. It reads its settings from the environment.
+[The code](patches/kinds-of-relay.patch) is the second version, as a patch against f38fe7bb. It reads its settings from the environment.

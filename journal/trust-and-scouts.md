@@ -55,7 +55,7 @@ A quiet 32-core machine ran each for 20 s, in turn, without link-time optimisati
 | `field`, 52201 | 64 / 78 / 13.1 | 68 / 86 / 12.8 |
 | `corvane`, 52203 | 48 / 56 / 10.8 | 53 / 67 / 12.2 |
 
-Today's router, at 1b97cdb2, had these on seeds 52401 to 52403: `field` 62 / 73, 67 / 80 and 63 / 78; `nursery` 694 / 1,252, 530 / 927 and 514 / 937; and on one seed each,
+Today's router, at 9bb33b7a, had these on seeds 52401 to 52403: `field` 62 / 73, 67 / 80 and 63 / 78; `nursery` 694 / 1,252, 530 / 927 and 514 / 937; and on one seed each,
 `leak` 274 / 1,411, `drip` 129 / 580 and `bait` 253 / 839.
 
 The runs beside those gave no figures: they were of a draft that needed two settings from the environment, and aborted without them. So the version without scouts
@@ -131,5 +131,5 @@ much as evidence. At 0.08 the first missed on six of its 47 seeds. `the_search_g
 5. Replace the tests that hold by their draw with counts, from the table above.
 6. Take out what shows no gain. Without scouts the router is still 620 lines and 18 constants larger than today's.
 
-[The version without scouts](patches/trust-and-scouts.patch) is a patch against 1b97cdb2, with its documents and tests.
+[The version without scouts](patches/trust-and-scouts.patch) is a patch against 9bb33b7a, with its documents and tests.
 [A second patch](patches/trust-with-scouts.patch) turns its router into the last version with scouts, which lacks three later changes. It failed five tests too.
