@@ -112,6 +112,7 @@ fn a_hole_in_both_logs_is_a_loss_and_no_backfill_is_promised() {
     let both = ["sender", "receiver"];
     // A hole past the checkpoint would rightly stop the stream instead.
     wait_until("both have a checkpoint", || both.iter().all(|node| checkpoint_position(&mesh, node) == Some(10_000)));
+    wait_until("both have sealed a segment", || both.iter().all(|node| !segments(&mesh, node).is_empty()));
     both.into_iter().for_each(|node| mesh.kill(node));
     both.into_iter().for_each(|node| fs::remove_file(&segments(&mesh, node)[0]).unwrap());
     both.into_iter().for_each(|node| mesh.start(node));
