@@ -63,9 +63,9 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
 | path | [stolen keys on shared lines](g4-pruned-flooding.md), if those are narrow or the leeches are quicker | `and_over_quic`, `lines_of_healed_relays_are_used_although...` | partly mended |
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
-| path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | `among_scapegoats_on_further_seeds` | partly mended |
+| path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | `among_scapegoats_on_every_seed` | partly mended |
 | path | [a new path takes 2 s to find soon after relays were starved](outage-passes-for-starvation.md#still-open); **new with a fix** | `a_sudden_lone_path_is_found_within_a_second...` | mended from 25 s; a shorter wait starves them again |
-| path | [the rate dips among throttles](throttles-keep-drawing-data.md), **for longer than before the fixes of the search** | `the_path_is_found_among_throttles_and_then_kept_busy` | neither a larger search nor one without the brake helps |
+| path | [the rate dips among throttles](throttles-keep-drawing-data.md), **for longer than before the fixes of the search** | `it_is_kept_busy_on_every_seed` | neither a larger search nor one without the brake helps |
 | path | [narrowed paths are overfilled](narrowed-paths-are-overfilled.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | three rules eased it, and none ended it |
 
 **Suspected or seen once, and without a test:**
@@ -81,7 +81,7 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 - A late, slow stream makes each member of a group try the lead. The handovers end in the simulator, but that was not played in a mesh.
 - [Rows K21, K22 and K39](known-at-cdcd9d7f.md) did not repeat, or were only read.
 - [Two failovers on a busy host](../election-timeout.md) made a producer wait 1.1 s. That was probably the lookup of a repeat, which is quicker now.
-- `live_messages_pass_a_backfill_on_a_link_that_narrows_over_the_real_transports` holds by its draw: 3 of 40 seeds wait over 5 s.
+- Beside a backfill on a link that narrows, a live message waits over 5 s on [3 seeds of 60](../changed-tests/counted-misses.md).
 - [A restarted sender once shed an honest relay, fronts count against no budget of frames, and one in 1,024 beacons of an old endpoint looks confined](../attacking-quiet-datagrams.md).
 - A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
 
@@ -111,7 +111,7 @@ Older ones:
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 
-**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `live_messages_pass_a_refill...over_the_real_transports` has missed on a nearby build, and `a_slow_backfill_ends` has about two seconds to spare. [`among_scapegoats_on_every_seed`](t3-lucky-router.md) and `so_it_does_after_a_long_pause` hold only by their draws.
+**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `calm_on_a_real_network` misses on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, and `a_slow_backfill_ends` has about two seconds to spare. Seven others [count their misses](../changed-tests/counted-misses.md).
 
 **Suspected, and not shown,** so without a test:
 

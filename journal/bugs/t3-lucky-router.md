@@ -56,7 +56,7 @@ A p99 of six seconds only tells whether that went on for long, or the resends fa
 ## Test
 
 Those above, and `the_search_comes_back_to_an_honest_link_that_it_has_blamed` with three more seeds that failed before. `among_scapegoats` now judges the wait over seven seeds ([changed tests](../changed-tests.md)), and so does not show the third fix.
-`among_scapegoats_on_every_seed` plays seeds 1 to 47, and passes by its draw. `among_scapegoats_on_further_seeds` is expected to fail.
+It has since become [a count over 47 seeds](../changed-tests/counted-misses.md). `among_scapegoats_on_every_seed` is expected to fail.
 
 ## Cost
 

@@ -5,6 +5,9 @@
 //!               \ SLOW /
 //! ```
 
+mod draws;
+
+use draws::Draws;
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Corruption, Fault, Flap, Layout, Links, Load, Recipe, Shape, Workload};
@@ -267,29 +270,33 @@ fn a_dropper_of_one_in_2000_is_told_from_an_honest_relay_in_a_siege_whatever_it_
     assert!(droppers.iter().map(|it| it.packets).sum::<u64>() < 3 * honest.packets, "used as much: {sequels:?}");
 }
 
-fn assert_named_in_a_siege(attack: Attack, seed: u64) {
+/// Of the 30 seconds that count.
+const NAMED_S_MIN: usize = 10;
+
+fn named_s_in_a_siege(attack: Attack, seed: u64) -> usize {
     scree_sim::use_cheap_signatures();
-    let named_s = besieged(&[attack], seed).named_s;
-    assert!(named_s >= 10, "it hides on seed {seed}: named for {named_s} s of 30");
+    besieged(&[attack], seed).named_s
 }
 
 /// Its first run comes only in the half that counts, and may meet an outage. An honest relay is named for some 20 s.
 #[test]
 fn a_dropper_that_loses_its_share_in_runs_is_named_in_a_siege() {
-    scree_sim::use_cheap_signatures();
-    let named_s = |seed| besieged(&[Attack::Spree { one_in: 2000, packets: 4 }], seed).named_s;
+    let named_s = |seed| named_s_in_a_siege(Attack::Spree { one_in: 2000, packets: 4 }, seed);
     let named_s: usize = (1..7).into_par_iter().map(named_s).sum();
     assert!(named_s > 45, "named for {named_s} s of 180");
 }
 
+/// It loses only a few in a run, and on some seeds is never named.
 #[test]
 fn a_dropper_that_picks_packets_for_idle_links_is_named_in_a_siege() {
-    (1..9).into_par_iter().for_each(|seed| assert_named_in_a_siege(Attack::Prowl { one_in: 2000 }, seed));
+    Draws::play(24, |seed| named_s_in_a_siege(Attack::Prowl { one_in: 2000 }, seed))
+        .assert_all_but(3, |&named_s| named_s >= NAMED_S_MIN);
 }
 
 #[test]
 fn a_dropper_that_pleads_a_detour_to_an_accomplice_is_named_in_a_siege() {
-    (1..9).into_par_iter().for_each(|seed| assert_named_in_a_siege(Attack::Sidestep { one_in: 2000 }, seed));
+    Draws::play(8, |seed| named_s_in_a_siege(Attack::Sidestep { one_in: 2000 }, seed))
+        .assert_all(|&named_s| named_s >= NAMED_S_MIN);
 }
 
 /// All of `corvane`. A dropper shows only after some 6,000 packets, so the sender is left with three of its neighbours.

@@ -7,6 +7,7 @@ use scree_faults::{Attack, Disk, Fault, Links, Unsynced};
 use scree_sim::{MeshEndpoints, Simulation};
 
 use super::{Case, through};
+use crate::draws::Draws;
 
 const SEEDS: [u64; 3] = [1, 2, 3];
 
@@ -57,7 +58,7 @@ fn a_stream_keeps_up_although_its_nodes_hardly_ever_run() {
 /// From the fifth second on, the relays stand still together for 0.4 s in every 0.5, as on a core that is full.
 #[test]
 fn the_search_gives_way_while_all_answers_are_late() {
-    SEEDS.into_par_iter().for_each(|seed| {
+    let draws = Draws::play(16, |seed| {
         let mut case = Case::new(100.0, 40.0).offer(0.016);
         let nodes = case.layers(4, 8).concat();
         for at in (10..80).map(|half| f64::from(half) / 2.0) {
@@ -70,10 +71,11 @@ fn the_search_gives_way_while_all_answers_are_late() {
             simulation.run_until(at);
             simulation.survey().expect("it runs").traffic
         });
-        let (floods, trials) = (after.floods - before.floods, after.trials - before.trials);
-        let unsaved = simulation.score().unsaved();
-        assert!(floods < 20 && trials < 3000 && unsaved < 400, "{floods} floods, {trials} trials, {unsaved} unsaved");
+        assert_eq!(simulation.figures().violations, [""; 0], "seed {seed}");
+        (after.floods - before.floods, after.trials - before.trials, simulation.score().unsaved())
     });
+    draws.assert_all_but(3, |&(floods, trials, _)| floods < 20 && trials < 3000);
+    draws.assert_all(|&(floods, trials, unsaved)| floods < 40 && trials < 12_000 && unsaved < 400);
 }
 
 #[test]
@@ -192,38 +194,57 @@ fn the_stream_goes_on_at_its_usual_rate_after_a_pause_of_the_sender() {
     });
 }
 
+/// More than is offered in a second.
+const RESUMED_MESSAGES: u64 = 500;
+
 /// It comes back in a turn of the scheduled mode.
 #[test]
 fn the_stream_goes_on_within_a_second_of_the_receivers_return() {
-    assert_resumes(SEEDS.map(|seed| [(seed, 20, true), (seed, 20, false)]).concat());
-}
-
-/// It comes back in a turn of flooding or of the router, when most relays have changed sides.
-#[test]
-fn so_it_does_after_a_long_pause() {
-    assert_resumes(SEEDS.map(|seed| [(seed, 35, true), (seed, 60, true)]).concat());
-}
-
-/// Known issue. The test above holds by its draw.
-#[test]
-#[should_panic(expected = "are saved after")]
-fn so_it_does_after_a_long_pause_on_every_seed() {
-    (4..=40).for_each(|seed| assert_resumes(vec![(seed, 60, true)]));
-}
-
-/// In the next second, more is saved than is offered.
-fn assert_resumes(cases: Vec<(u64, usize, bool)>) {
-    cases.into_par_iter().for_each(|(seed, back_s, is_pause)| {
-        let (mut case, nodes) = (Case::new(100.0, 65.0).offer(0.04), || vec![NodeId::RECEIVER]);
-        case.options.seed = seed;
-        let case = match (case.siege(5, 12, &[Attack::Scapegoat]), back_s as f64) {
-            (case, at) if is_pause => case.pause_receiver(5.0, at),
-            (case, at) => case
+    SEEDS.map(|seed| [(seed, true), (seed, false)]).concat().into_par_iter().for_each(|(seed, is_pause)| {
+        let (case, nodes) = (among_scapegoats(seed), || vec![NodeId::RECEIVER]);
+        let case = match is_pause {
+            true => case.pause_receiver(5.0, 20.0),
+            false => case
                 .at(5.0, Fault::Kill { nodes: nodes(), unsynced: Unsynced::Lost })
-                .at(at, Fault::Start { nodes: nodes(), disk: Disk::Kept }),
+                .at(20.0, Fault::Start { nodes: nodes(), disk: Disk::Kept }),
         };
         // One that has started anew first has to hear a beacon.
-        let saved = saved(&mut case.simulation(), back_s, back_s + if is_pause { 1 } else { 3 });
-        assert!(saved > 500, "only {saved} are saved after {back_s} s on seed {seed}; it was a pause: {is_pause}");
+        let saved = saved(&mut case.simulation(), 20, if is_pause { 21 } else { 23 });
+        assert!(saved > RESUMED_MESSAGES, "only {saved} are saved on seed {seed}; it was a pause: {is_pause}");
     });
+}
+
+/// It comes back in a turn of flooding.
+#[test]
+fn so_it_does_after_a_pause_of_half_a_minute() {
+    Draws::play(3, |seed| saved_after_a_pause(seed, 35)).assert_all(|&[first, _]| first > RESUMED_MESSAGES);
+}
+
+/// It comes back in a turn of the router, when most relays have changed sides. Some 27,000 messages are waiting.
+#[test]
+fn so_it_mostly_does_after_a_long_pause() {
+    let draws = Draws::play(40, |seed| saved_after_a_pause(seed, 60));
+    draws.assert_all_but(19, |&[first, _]| first > RESUMED_MESSAGES);
+    draws.assert_all(|&[_, first_five]| first_five > 13_500);
+}
+
+/// Known issue.
+#[test]
+#[should_panic(expected = "it is slow to resume")]
+fn so_it_does_after_a_long_pause_on_every_seed() {
+    (1..=40).for_each(|seed| assert!(saved_after_a_pause(seed, 60)[0] > RESUMED_MESSAGES, "it is slow to resume"));
+}
+
+/// In the first second, and in the first five.
+fn saved_after_a_pause(seed: u64, back_s: usize) -> [u64; 2] {
+    let mut simulation = among_scapegoats(seed).pause_receiver(5.0, back_s as f64).simulation();
+    let saved = [1, 5].map(|seconds| saved(&mut simulation, back_s, back_s + seconds));
+    assert_eq!(simulation.figures().violations, [""; 0], "seed {seed}");
+    saved
+}
+
+fn among_scapegoats(seed: u64) -> Case {
+    let mut case = Case::new(100.0, 65.0).offer(0.04);
+    case.options.seed = seed;
+    case.siege(5, 12, &[Attack::Scapegoat])
 }

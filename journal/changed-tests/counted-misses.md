@@ -1,0 +1,35 @@
+# Tests that count their misses
+
+Seven simulated tests demanded on a few seeds what the router does only on most, so [any change to it](../trust-and-scouts.md#the-tests) passed or failed them by luck.
+Each now plays seeds 1 to n, with the same workload and the same limit for a run, and bounds the misses. The counting is in `testing/sim/tests/draws`.
+
+**How a count is set.** Take the router's rate of misses, on seeds that nothing was tuned on. Allow the fewest misses that this rate stays within 99 times in 100, by the binomial law.
+The rates are those of 8563b128, and no other router was played. With so few misses behind them they may be off by half, so a good router fails somewhat more often than that.
+
+| test | a miss | rate | may miss | fails 9 times in 10 at | on every seed (the worst that was seen) |
+|---|---|---|---|---|---|
+| `so_it_mostly_does_after_a_long_pause` | 500 or fewer saved in the first second | 18 of 60 | 19 of 40 | 59% | Half of the backlog in 5 s (all of it) |
+| `..._narrows_over_the_real_transports` | A wait of 5 s | 3 of 60 | 4 of 24 | 31% | Under 7 s (5.2). The backfill's share and what still waits, as before |
+| `among_scapegoats` | Over 40 ms, or a gap of over 0.4 s | 4 of 100 | 5 of 47 | 19% | 160 ms and 26 crossings, as before, and a gap of 0.8 s (0.51). The median is within 25 ms |
+| `the_search_gives_way...` | 20 floods or 3,000 trials | 2 of 50 | 3 of 16 | 38% | Under 40 floods (18) and 12,000 trials (6,063). What still waits, as before |
+| `it_mostly_finds_the_path_among_hoarders` | 4 Mbit/s or less | 4 of 70 | 5 of 32 | 28% | Over 0.5 Mbit/s (1.85), and no fallback mode |
+| `a_dropper_that_picks_packets_for_idle_links...` | Named for under 10 s | 2 of 82 | 3 of 24 | 26% | **No bound:** seed 52 never names it |
+| `the_path_is_found_among_throttles...` | A dip in the last 3 s | 13 of 30 | 16 of 24 | 80% | A second's worth is saved in all (5.5 times that) |
+| the same | Under a third is saved in those | 1 of 30 | 3 of 24 | 26% | |
+
+The search's count has one to spare, since two would pass only 97.6 times in 100. Every seed must keep the promises, which the pause and the search did not check before.
+
+**What is given up.** No count implies the old demand, since a seed that had to hold may now miss within the hard bound. Nobody else has checked these yet.
+
+- The pause of 35 s missed on none of 30 seeds, so it keeps its three under a name of its own.
+- The count of hoarders also stands for their seed 1 in `the_fast_router_finds_the_path_among_100_relays...`.
+- `among_scapegoats` also stands for the test that demanded all 47 seeds. Its median replaces the conditions on the first seven.
+- The three expected failures, `..._on_every_seed`, go on to the first seed that misses. That of the scapegoats would have failed if a gap had come before a wait.
+
+## With the defence taken out
+
+| test | taken out | misses |
+|---|---|---|
+| The pause | `Router::forget_stall` | 21 of 40, which is only just caught |
+| The backfill | The recall in `Narrowing::poll` | Hundreds of live messages still wait, which no seed may have |
+| The search | `Effort::cut` | 16 of 16 |
