@@ -1,5 +1,6 @@
 //! One direction of a link: when it is up, and what it does to the packets on it.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -214,8 +215,8 @@ impl Link {
     }
 
     /// For datagrams of `stride` bytes that are sent together, laid end to end. Takes out those that are lost, and
-    /// returns when the last reaches the reader's line, if any is left.
-    pub fn send_volley(&mut self, sent: Duration, bytes: &mut Vec<u8>, stride: usize) -> Option<Duration> {
+    /// returns when the last has left the writer's line and when it reaches the reader's, if any is left.
+    pub fn send_volley(&mut self, sent: Duration, bytes: &mut Vec<u8>, stride: usize) -> Option<Range<Duration>> {
         let (mut start, mut leaves) = (0, None);
         while start < bytes.len() {
             let end = bytes.len().min(start + stride.max(1));
@@ -224,7 +225,7 @@ impl Link {
                 None => drop(bytes.drain(start..end)),
             }
         }
-        Some(leaves? + self.draw_delay())
+        leaves.map(|leaves| leaves..leaves + self.draw_delay())
     }
 
     /// Cuts off what the reader's line has no room for. Returns when the rest has crossed it, if anything is left.

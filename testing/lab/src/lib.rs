@@ -22,6 +22,7 @@ mod puppet;
 mod route;
 pub mod run;
 mod squat;
+pub mod stamps;
 mod tether;
 mod usage;
 mod wire;

@@ -115,6 +115,7 @@ fn up(program: &Path, topology: &Path, dir: &Path, retention: &Retention, has_ka
 impl PlayArgs {
     /// Returns whether all promises held.
     fn play(&self, on_mesh: impl FnOnce(&Play) -> Result<Report>) -> Result<bool> {
+        scree_lab::stamps::write_if_asked("clients")?;
         let report = on_mesh(&Play {
             workload: &Workload::read(&self.workload)?,
             keep_bytes: self.keep_bytes,

@@ -49,6 +49,7 @@ pub fn run(args: &Args) -> Result<()> {
         rustix::thread::sched_setaffinity(None, &settings.placement()?.cores_of(args.node))?;
     }
     scree_node::process::prepare()?;
+    crate::stamps::write_if_asked(&args.node.to_string())?;
     let config = Config::load(&scree_node::config_path(&args.dir, args.node))?;
     let (identity, board, only) = (config.identity()?, Arc::new(Board::open(&args.board)?), forced_transport()?);
     if let Some(path) = &args.namespace {

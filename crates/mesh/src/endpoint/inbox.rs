@@ -125,6 +125,7 @@ impl Assembly {
         }
         self.covered.remove(0..self.through.max(1));
         self.shards.remove_through(self.through);
+        scree_base::stamp!("through {}", self.through);
         self.through > before
     }
 

@@ -70,6 +70,7 @@ impl MeshEndpoint {
 
     fn envelope(&mut self, now: Instant, ranges: &[Range<u64>], shard: Option<Shard>) -> Envelope {
         let pieces = ranges.iter().map(|range| (range.start, length(range) as u32)).collect();
+        scree_base::stamp!("cut {}", ranges.last().map_or(0, |range| range.end));
         let address = Address::new(self.ticket, self.incarnations.twins(self.session).collect());
         let (cumulative_ack, status, proof) =
             (self.outbox.cumulative_ack(), self.next_status(now), Proof(self.rng.random()));

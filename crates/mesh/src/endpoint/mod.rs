@@ -212,6 +212,7 @@ impl MeshEndpoint {
 
     pub fn send_in(&mut self, flow: Flow, item: Rope, payload_bytes: u32) {
         self.outbox.push_in(flow, item, payload_bytes);
+        scree_base::stamp!("port {}", self.outbox.end());
     }
 
     /// Drops the item unless all others of its flow have arrived. No bulk is recalled for its sake.
@@ -250,6 +251,7 @@ impl MeshEndpoint {
             self.status = Status { version: self.status.version + 1, session: self.session, bytes };
             self.router.handle_news();
             self.acks.handle_status_change();
+            scree_base::stamp!("status {}", self.status.version);
         }
     }
 

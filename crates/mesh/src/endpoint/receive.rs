@@ -175,6 +175,7 @@ impl MeshEndpoint {
         sealed: Bytes,
     ) -> Option<Verdict> {
         let (incarnation, ack, _) = self.open::<Ack>(now, Some(packet), sealed)?;
+        scree_base::stamp!("ack {serial}");
         self.heard_at = now;
         let sent_at = Instant::START + now.since_start().saturating_sub(waited);
         let delivered = Verdict::Delivered { held: ms(ack.held) };
@@ -225,6 +226,7 @@ impl MeshEndpoint {
 
     pub(super) fn handle_status(&mut self, now: Instant, incarnation: Incarnation, status: Status) {
         if self.incarnations.handle_status(now, incarnation, &status) {
+            scree_base::stamp!("far_status {}", status.version);
             self.events.push_back(Event::Status(status.bytes));
         }
     }

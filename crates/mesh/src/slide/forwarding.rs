@@ -34,6 +34,7 @@ impl Slide {
     /// Takes charge of a packet with a forwarding graph, or of a flood. `upstream` is `None` at the origin.
     pub fn hold(&mut self, now: Instant, packet: VerifiedPacket, upstream: Option<Upstream>) {
         let (id, node) = (packet.id(), self.node());
+        scree_base::stamp!("hold {} {} {}", packet.origin, packet.serial, upstream.map_or(node, |it| it.call.peer));
         let patience = packet.forwarding_graph().map_or(FLOOD_LINGER, |forwarding_graph| {
             forwarding_graph.granted(node, upstream.map_or(Duration::MAX, |upstream| upstream.patience))
         });

@@ -533,6 +533,7 @@ impl Sender {
         let received = receipt.map_or(0, |receipt| receipt.mark.position);
         while let Some(batch) = self.backlog.next_to_send() {
             if batch.end.position > received {
+                scree_base::stamp!("sent {}", batch.end.position);
                 self.outbox.send(session, Kind::Batch(batch.end.digest), batch.bytes.clone(), batch.payload_bytes);
             }
         }

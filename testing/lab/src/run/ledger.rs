@@ -15,6 +15,7 @@ use super::violations::{Check, Violations};
 
 /// Verifying every receipt would cost as much as the sender pays.
 const RECEIPT_SAMPLE_GAP: Duration = Duration::from_millis(50);
+const STAMPED_ONE_IN: u64 = 13;
 
 pub struct Ledger {
     pub meter: Meter,
@@ -54,6 +55,7 @@ struct Entry {
     bytes: u32,
     submitted_at: Duration,
     accepted_at: Option<Duration>,
+    saved_at: Duration,
     position: u64,
     receipt: Option<Bytes>,
 }
@@ -119,6 +121,7 @@ impl Ledger {
         }
         for seq in account.saved + 1..=answer.saved_through {
             let entry = account.entry(seq).expect("it is submitted and not saved");
+            entry.saved_at = now;
             self.meter.note_saved(now, entry.due_at, entry.bytes);
             self.history.note_wait(now, entry.due_at);
             if seq == answer.saved_through && now >= self.next_sample_at {
@@ -198,6 +201,15 @@ impl Ledger {
     }
 }
 
+impl Entry {
+    fn stamp(&self) {
+        let [due, submitted, saved] = [&self.due_at, &self.submitted_at, &self.saved_at].map(Duration::as_micros);
+        if self.position.is_multiple_of(STAMPED_ONE_IN) {
+            scree_base::stamp!("message {} {due} {submitted} {saved}", self.position);
+        }
+    }
+}
+
 impl Account {
     fn entry(&mut self, seq: u64) -> Option<&mut Entry> {
         self.unsettled.get_mut(seq.checked_sub(self.settled + 1)? as usize)
@@ -230,7 +242,7 @@ impl Account {
 
     fn settle(&mut self, receipts: &mut Vec<(u64, Bytes)>) {
         let settled = self.saved.min(self.output);
-        let entries = self.unsettled.drain(..(settled - self.settled) as usize);
+        let entries = self.unsettled.drain(..(settled - self.settled) as usize).inspect(Entry::stamp);
         receipts.extend(entries.filter_map(|entry| Some((entry.position, entry.receipt?))));
         self.settled = settled;
     }

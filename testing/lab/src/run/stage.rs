@@ -64,6 +64,7 @@ impl Stage {
 
     pub fn start_clock(&self) {
         self.load_start.get_or_init(Instant::now);
+        scree_base::stamp!("start");
     }
 
     /// Stands at zero until the load starts.

@@ -22,7 +22,9 @@ impl Volley {
 
 impl Sockets {
     pub(super) fn launch(&mut self, now: Duration, mut volley: Volley) {
-        let Some(reaches) = self.wires.link(volley.link).send_volley(now, &mut volley.bytes, volley.stride) else {
+        let Some(reaches) =
+            self.wires.link(volley.link).send_volley(now, &mut volley.bytes, volley.stride).map(|it| it.end)
+        else {
             return;
         };
         let reached = self.reached.entry(volley.link).or_default();
