@@ -31,6 +31,17 @@ def eventually(probe):
     return value
 
 
+def await_noted_as_saved(sender: Path, position: int) -> None:
+    """A sender notes that just after it tells the producer. Until then its anchor undoes a restore of the data."""
+
+    def noted() -> list[int]:
+        # In each page it follows a note's number, what is written, a tag and a generation.
+        notes = (sender / "config.anchor/reach").read_bytes()
+        return [int.from_bytes(notes[at : at + 8], "little") for at in range(8 + 20 + 1 + 12, len(notes), 4096)]
+
+    eventually(lambda: position in noted())
+
+
 def run_scree(*arguments):
     return subprocess.run([PROGRAMS / "scree", *arguments], capture_output=True, text=True, check=False)
 

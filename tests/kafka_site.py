@@ -1,12 +1,22 @@
 """A mesh whose ends serve Kafka's clients, and a bare client for what no stock client would send."""
 
+import json
 import shutil
 import socket
 import struct
 from contextlib import closing
 
 import confluent_kafka
-from conftest import PATIENCE_S, PROGRAMS, eventually, free_ports, run_scree, start, write_topology
+from conftest import (
+    PATIENCE_S,
+    PROGRAMS,
+    await_noted_as_saved,
+    eventually,
+    free_ports,
+    run_scree,
+    start,
+    write_topology,
+)
 from kafka.record.util import calc_crc32c, encode_varint
 
 TOPIC = "scree"
@@ -54,6 +64,8 @@ class Site:
             self.start(node)
 
     def roll_back(self, backup):
+        status = json.loads(run_scree("status", "--json", "--at", self.address("sender", ADMIN)).stdout)
+        await_noted_as_saved(self.folder / "sender", status["synced_through"])
         self.copy_data(backup, "data")
         eventually(lambda: "has stopped" in run_scree("status", "--at", self.address("receiver", ADMIN)).stdout)
         self.kill("receiver")

@@ -16,7 +16,7 @@ from contextlib import closing, contextmanager, suppress
 import grpc
 import pytest
 import scree
-from conftest import PATIENCE_S, PlainMesh, eventually, fetch, issue, run_scree
+from conftest import PATIENCE_S, PlainMesh, await_noted_as_saved, eventually, fetch, issue, run_scree
 from either import PYTHON, RUST, assert_fails
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
@@ -155,6 +155,7 @@ def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh, folder)
     mesh.send(b"old 2")
     with scree.Reader(mesh.receiver_api) as reader:
         kept, gone = [reader.mark for _ in itertools.islice(reader, 2)]
+        await_noted_as_saved(folder / "mesh/sender", 2)
         mesh.inject("kill", nodes=endpoints)
         mesh.inject("start", nodes=endpoints, disk="snapshot")
         eventually(lambda: "has stopped" in run_scree("status", "--at", mesh.sender_admin).stdout)

@@ -12,7 +12,7 @@ from contextlib import suppress
 import grpc
 import pytest
 import scree
-from conftest import PATIENCE_S, PROGRAMS, eventually, run_scree, start
+from conftest import PATIENCE_S, PROGRAMS, await_noted_as_saved, eventually, run_scree, start
 from scree.scree_pb2 import ConfirmRequest, Mark, PollRequest, PollResponse, ReadRequest, ReadResponse
 from test_connections import delay, line
 
@@ -180,9 +180,8 @@ def test_a_standby_is_refused_after_a_rollback_until_the_name_is_reset(plant, st
         kill(plant, node)
         shutil.copytree(plant.path(node, "data"), folder / f"{node}.backup")
         plant.start(stack, node)
-    # The second commit notes that the first was saved. Until then the anchor has it, and no restore loses it.
-    send(plant, 1)
-    send(plant, 1)
+    send(plant, 2)
+    await_noted_as_saved(plant.path("sender", ""), 4)
     for node in ends:
         kill(plant, node)
         shutil.rmtree(plant.path(node, "data"))
@@ -345,6 +344,11 @@ def test_a_standby_needs_nothing_that_was_confirmed_and_then_lost(plant, stack):
         next(holder)
         old_mark = holder.mark
         holder.confirm("scada", [next(holder).position for _ in range(10)][-1])
+
+    def sealed(node: str) -> bytes:
+        return b"".join(file.read_bytes() for file in plant.path(node, "data").rglob("*.log"))
+
+    eventually(lambda: all(sealed(node).count(b"DECAY" * 2000) == 4 for node in ends))
     for node in ends:
         kill(plant, node)
     for node in ends:

@@ -38,6 +38,7 @@ async fn a_reader_does_not_go_on_in_a_history_that_was_rolled_back() {
     let mut reader = Reader::new(channel(&mesh, "receiver").await, request);
     while reader.next_batch().await.unwrap().unwrap().last().unwrap().position < 3 {}
 
+    crate::status::await_noted_as_saved(&mesh, 3);
     copy_disks(&mut mesh, "backup", "data");
     let refusal = mesh.fail("send", "refused\n", "both data folders have missed a part of the stream");
     ENDPOINTS.iter().for_each(|node| mesh.kill(node));

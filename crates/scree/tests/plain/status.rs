@@ -34,7 +34,21 @@ pub fn checkpoint_position(mesh: &Mesh, node: &str) -> Option<u64> {
     Some(u64::from_le_bytes(*bytes.get(8 + 16..)?.first_chunk()?))
 }
 
-/// The files of the log, oldest first.
+/// Waits until the sender's anchor has noted that so much is saved, which it does just after the producer is told. Until
+/// then it brings those messages back to a restored folder.
+pub fn await_noted_as_saved(mesh: &Mesh, position: u64) {
+    // It follows a note's number, what is written, a tag and a generation.
+    let has_it = |page: &[u8]| page[8 + 20 + 1 + 12..].starts_with(&position.to_le_bytes());
+    let read = || fs::read(mesh.path("sender/config.anchor/reach")).unwrap();
+    wait_until("the anchor notes it", || read().chunks(4096).any(has_it));
+}
+
+/// A file is sealed some time after its last commit, and a checkpoint may come first.
+pub fn await_segments(mesh: &Mesh, node: &str, count: usize) {
+    wait_until("files are sealed", || segments(mesh, node).len() >= count);
+}
+
+/// The sealed files of the log, oldest first.
 pub fn segments(mesh: &Mesh, node: &str) -> Vec<std::path::PathBuf> {
     let files = fs::read_dir(mesh.path(node).join("data")).unwrap().map(|entry| entry.unwrap().path());
     let mut segments: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "log")).collect();
@@ -112,7 +126,7 @@ fn a_hole_in_both_logs_is_a_loss_and_no_backfill_is_promised() {
     let both = ["sender", "receiver"];
     // A hole past the checkpoint would rightly stop the stream instead.
     wait_until("both have a checkpoint", || both.iter().all(|node| checkpoint_position(&mesh, node) == Some(10_000)));
-    wait_until("both have sealed a segment", || both.iter().all(|node| !segments(&mesh, node).is_empty()));
+    both.into_iter().for_each(|node| await_segments(&mesh, node, 1));
     both.into_iter().for_each(|node| mesh.kill(node));
     both.into_iter().for_each(|node| fs::remove_file(&segments(&mesh, node)[0]).unwrap());
     both.into_iter().for_each(|node| mesh.start(node));
@@ -128,6 +142,7 @@ fn rot_in_the_only_copy_that_is_kept_is_a_loss_also_after_a_restart() {
     mesh.succeed("send", &lines(1..=10_000));
     wait_until("the sender has pruned", || mesh.status("sender")["pruned_through"].as_u64() > Some(0));
     wait_until("a checkpoint", || checkpoint_position(&mesh, "receiver") == Some(10_000));
+    await_segments(&mesh, "receiver", 1);
     let oldest = fs::File::options().write(true).open(&segments(&mesh, "receiver")[0]).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&oldest, b"?", 0).unwrap();
     mesh.fail("read", "", "were saved, and are lost");

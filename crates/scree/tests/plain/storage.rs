@@ -12,7 +12,7 @@ use scree_base::NodeId;
 use scree_node::Config;
 
 use crate::mesh::{Mesh, Process, advised_order, lines, wait_until};
-use crate::status::{checkpoint_position, segments};
+use crate::status::{await_segments, checkpoint_position, segments};
 
 pub fn replace_disk(mesh: &mut Mesh, node: &'static str) {
     mesh.kill(node);
@@ -135,7 +135,7 @@ fn files_that_are_dated_long_ago_are_not_pruned() {
     for node in ["sender", "receiver"] {
         mesh.kill(node);
         mesh.start(node);
-        wait_until("a sealed segment", || !segments(&mesh, node).is_empty());
+        await_segments(&mesh, node, 1);
         let backdate = |path| fs::File::open(path)?.set_modified(SystemTime::UNIX_EPOCH);
         segments(&mesh, node).into_iter().try_for_each(backdate).unwrap();
     }
@@ -227,13 +227,13 @@ fn a_fenced_sender_with_the_only_copy_mends_the_loss_once_it_is_restarted() {
     mesh.kill("receiver");
     mesh.start("receiver");
     mesh.succeed("send", "second\n");
+    await_segments(&mesh, "receiver", 1);
     kill_process(Pid::from_child(mesh.process("sender")), Signal::STOP).unwrap();
     fs::remove_dir_all(clone.path("sender/data")).unwrap();
     mesh.copy_folder(&mesh.path("sender/config.anchor"), &clone.path("sender"));
     let (listen, endpoint, neighbours) = (spare.listen, spare.endpoint, [(NodeId::relay(0), nowhere)].into());
     clone.configure("sender", |config| *config = Config { listen, endpoint, neighbours, ..original });
-    let files = fs::read_dir(mesh.path("receiver/data")).unwrap().map(|file| file.unwrap().path());
-    files.filter(|path| path.extension().is_some_and(|it| it == "log")).for_each(|path| fs::remove_file(path).unwrap());
+    segments(&mesh, "receiver").into_iter().try_for_each(fs::remove_file).unwrap();
     clone.start("sender");
     clone.succeed("send", "third\n");
     mesh.fail("read", "", "are lost");

@@ -16,7 +16,7 @@ use crate::clients::{request, submit};
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::load::Load;
 use crate::mesh::{Mesh, NODES, lines, wait_until};
-use crate::status::{checkpoint_position, segments};
+use crate::status::{await_segments, checkpoint_position, segments};
 
 impl Mesh {
     /// The exit code and the words of `scree status`.
@@ -108,6 +108,7 @@ fn harm_a_file_and_lose_the_other_copy(harm: fn(&fs::File) -> std::io::Result<()
     mesh.start_all();
     (0..20).for_each(|round| drop(mesh.succeed("send", &lines(1000 * round + 1..=1000 * round + 1000))));
     wait_until("a checkpoint", || checkpoint_position(&mesh, "receiver") == Some(20_000));
+    await_segments(&mesh, "receiver", 2);
     mesh.kill("receiver");
     let newest = fs::File::options().write(true).open(segments(&mesh, "receiver").iter().nth_back(1).unwrap());
     harm(&newest.unwrap()).unwrap();
@@ -125,6 +126,7 @@ fn files_that_go_under_a_running_end_are_back_at_the_next_good_status() {
     (0..5).for_each(|round| drop(mesh.succeed("send", &lines(1000 * round + 1..=1000 * round + 1000))));
     for (asked, emptied) in [("sender", "receiver"), ("receiver", "sender")] {
         mesh.await_ok(&[asked]);
+        await_segments(&mesh, emptied, 1);
         segments(&mesh, emptied).iter().for_each(|file| fs::remove_file(file).unwrap());
         mesh.await_ok(&[asked]);
         mesh.signal(emptied, Signal::STOP);

@@ -24,7 +24,7 @@ use scree_net::{Cookie, Preambles};
 
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::mesh::{Mesh, NODES, Process, advised_order, lines, wait_until};
-use crate::status::{checkpoint_position, segments};
+use crate::status::{await_noted_as_saved, checkpoint_position, segments};
 use crate::storage::replace_disk;
 
 fn mesh_beside_old_files() -> Mesh {
@@ -168,9 +168,9 @@ fn a_rollback_of_format_5_still_refuses_its_readers_and_one_reset_is_enough() {
         if is_lone {
             mesh.succeed("reset-reader scada", "");
             let mut read = mesh.command("read --as scada --exclusive --marks");
-            let (mut read, mut start) = (Process(read.stdout(Stdio::piped()).spawn().unwrap()), [0; 2]);
-            read.0.stdout.as_mut().unwrap().read_exact(&mut start).unwrap();
-            assert_eq!(&start, b"5:");
+            let mut read = Process(read.stdout(Stdio::piped()).spawn().unwrap());
+            let printed = std::io::read_to_string(read.0.stdout.take().unwrap()).unwrap();
+            assert!(printed.lines().map(|line| &line[..2]).eq(["5:", "6:", "7:", "8:"]), "{printed}");
         }
     }
 }
@@ -295,6 +295,7 @@ fn a_second_upgrade_goes_on_from_the_folders_of_before_the_first_after_an_overru
             mesh.start("sender");
         }
         mesh.succeed("send --resume old", &lines(1..=30));
+        await_noted_as_saved(&mesh, 30);
         NODES.into_iter().for_each(|node| mesh.kill(node));
     }
 }

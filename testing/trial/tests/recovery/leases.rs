@@ -265,7 +265,7 @@ fn a_receiver_that_stops_in_good_order_leaves_its_successor_nothing_to_doubt() -
 #[test]
 fn its_farewell_is_void_once_it_has_run_again_however_little_the_sender_has_heard() -> Outcome {
     for steps in 0..12 {
-        let (world, _) = &mut stopped_in_good_order()?;
+        let (world, holder) = &mut stopped_in_good_order()?;
         world.start_receiver().unwrap();
         world.run_until("a session", |world| receiver(world).synced_confirmation("scada") == 7)?;
         (0..steps).try_for_each(|_| world.step())?;
@@ -275,6 +275,7 @@ fn its_farewell_is_void_once_it_has_run_again_however_little_the_sender_has_hear
         world.receiver.kill();
         world.back.weather.is_blocked = false;
         move_receiver(world)?;
+        assert_eq!(receiver(world).is_holder("scada", *holder), Ok(false), "{steps}");
         assert!(matches!(standbys_start(world, "scada"), Err(ConfirmError::Forgotten { first: 8, .. })), "{steps}");
     }
     Ok(())

@@ -9,7 +9,8 @@ fn the_last_folder_of_both_groups_mends_its_own_rot() {
     world.run_for(2 * SECOND).unwrap();
     let [leader, last, other] = seats::<Receiver>(world);
     let disk = world.receivers.hosts[last].disk.clone();
-    files(&disk, ".log").iter().for_each(|name| disk.flip_bit(name, 8 * 60));
+    let rotten = files(&disk, ".log");
+    rotten.iter().for_each(|name| disk.flip_bit(name, 8 * 60));
     for seat in 0..3 {
         let folder = world.senders.hosts[seat].disk.clone();
         files(&folder, ".log").iter().for_each(|name| folder.remove(name).unwrap());
@@ -18,7 +19,8 @@ fn the_last_folder_of_both_groups_mends_its_own_rot() {
     [leader, other].into_iter().for_each(|seat| restart_on::<Receiver>(world, seat, SimDisk::default()));
     world.run_for(20 * SECOND).unwrap();
     assert_all_whole(world);
-    assert!(report::<Receiver>(world, last).mended_files > 0);
+    assert!(!rotten.is_empty());
+    assert_eq!(report::<Receiver>(world, last).mended_files, rotten.len() as u64);
 }
 
 #[test]
