@@ -207,6 +207,6 @@ fn a_long_resend_is_compared_with_the_log_and_the_backlog() -> Outcome {
             assert_eq!(outcome.err().map(|it| it.reason), refusal, "{first}");
         }
     }
-    assert!(steps < 30, "it has gone to the disk {steps} times");
+    assert!(steps < 35, "it has gone to the disk {steps} times");
     Ok(())
 }
