@@ -33,6 +33,8 @@ pub struct Request {
 pub struct Batch {
     /// When the injector was given it, on the host's clock. Both ends of a link begin to flap from the same moment.
     pub at_ns: u64,
+    /// Then `at_ns` is when it is due, and the reply does not wait for that.
+    pub is_foretold: bool,
     /// As for `POST /events`.
     pub events: Vec<u8>,
 }
@@ -43,6 +45,8 @@ pub struct Reply {
     pub incarnation: u64,
     pub clock_ns: u64,
     pub failure: Option<String>,
+    /// The most by which foretold events were late, of those that have fallen due since the last reply.
+    pub lag_ns: u64,
     /// Those that are [news](super::told), or all if usage is wanted too.
     pub counts: Option<Vec<(NodeId, NodeReport)>>,
     pub usage: Option<MachineUsage>,

@@ -23,6 +23,8 @@ const EVENTS_WAIT_MAX: Duration = Duration::from_secs(120);
 /// A host that takes longer is reported as it last was. The hunter must not wait for the slowest of a thousand.
 const COUNTS_WAIT_MAX: Duration = Duration::from_millis(250);
 const USAGE_WAIT_MAX: Duration = Duration::from_secs(2);
+/// Hosts keep the timeline by their own clocks, so a slow line or a busy injector delays none of it.
+const NOTICE: Duration = Duration::from_secs(2);
 /// The hunter and the checker ask at the same moment, and one round serves both.
 const COUNTS_AGE_MAX: Duration = Duration::from_millis(250);
 
@@ -67,16 +69,21 @@ impl Coordinator {
     }
 
     fn post(&self, faults: &[Fault], ticket: Option<&Ticket>) -> Result<()> {
+        let (parts, at) = (self.parts(faults)?, clock::now());
+        for (line, part) in self.lines.iter().zip(parts).filter(|(_, part)| !part.is_empty()) {
+            line.post(Errand::Events(at, part), ticket);
+        }
+        Ok(())
+    }
+
+    /// One for each host.
+    fn parts(&self, faults: &[Fault]) -> Result<Vec<Vec<Fault>>> {
         let mut parts = vec![Vec::new(); self.lines.len()];
         for (number, fault) in (1..).zip(faults) {
             fault.check(&self.neighbours, self.list.members()).with_context(|| format!("event {number}"))?;
             self.split(fault).into_iter().for_each(|(host, part)| parts[host].push(part));
         }
-        let at = clock::now();
-        for (line, part) in self.lines.iter().zip(parts).filter(|(_, part)| !part.is_empty()) {
-            line.post(Errand::Events(at, part), ticket);
-        }
-        Ok(())
+        Ok(parts)
     }
 
     /// A link concerns the hosts of its ends. A node also concerns those of its neighbours, who may be its accomplices
@@ -146,6 +153,22 @@ impl Control for Coordinator {
         self.check_hosts()
     }
 
+    fn notice(&self) -> Option<Duration> {
+        Some(NOTICE)
+    }
+
+    fn foretell(&self, lists: &[(Duration, Vec<Fault>)]) -> Result<()> {
+        let mut shares = vec![Vec::new(); self.lines.len()];
+        for (at, faults) in lists {
+            let parts = shares.iter_mut().zip(self.parts(faults)?).filter(|(_, part)| !part.is_empty());
+            parts.for_each(|(share, part)| share.push((*at, part)));
+        }
+        for (line, share) in self.lines.iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
+            line.post(Errand::Foretold(share), None);
+        }
+        self.check_hosts()
+    }
+
     fn nodes(&self) -> Result<BTreeMap<NodeId, NodeReport>> {
         let mut counted_at = self.counted_at.lock().expect("a panic ends the run");
         if counted_at.is_none_or(|at| at.elapsed() > COUNTS_AGE_MAX) {
@@ -173,7 +196,7 @@ impl Control for Coordinator {
         Reach {
             machines: self.lines.len(),
             out_of_touch: (0..self.lines.len()).filter(|&host| !self.lines[host].news().in_touch).collect(),
-            lag_max: self.lines.iter().map(|line| line.news().lag_max).max().unwrap_or_default(),
+            lags_max: self.lines.iter().map(|line| line.news().lag_max).collect(),
         }
     }
 }

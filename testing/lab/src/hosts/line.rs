@@ -39,13 +39,16 @@ pub struct News {
     pub failure: Option<String>,
     /// Why it is not in touch.
     pub trouble: String,
-    /// The longest that events took to be confirmed, of those that nobody waited for and that got through at once.
+    /// The longest that foretold events were late, or that others took to be confirmed, of those that nobody waited for
+    /// and that got through at once.
     pub lag_max: Duration,
 }
 
 pub enum Errand {
     /// With the time, on our clock, from which they count.
     Events(Duration, Vec<Fault>),
+    /// Each with the time, on our clock, at which it is due.
+    Foretold(Vec<(Duration, Vec<Fault>)>),
     Counts,
     Usage,
 }
@@ -195,6 +198,9 @@ impl Worker {
                     lasting.push((at, faults));
                 }
             }
+            Errand::Foretold(lists) => {
+                self.backlog.extend(lists.iter().map(|(at, faults)| Batch { is_foretold: true, ..batch(*at, faults) }))
+            }
             Errand::Counts => round.request.wants_counts = true,
             Errand::Usage => (round.request.wants_counts, round.request.wants_usage) = (true, true),
         }
@@ -203,13 +209,15 @@ impl Worker {
     fn exchange(&mut self, channel: &mut Channel, request: Request, clock_ahead_ns: i64) -> Result<()> {
         let batches = self.backlog.iter().map(|batch| Batch {
             at_ns: batch.at_ns.saturating_add_signed(clock_ahead_ns),
+            is_foretold: batch.is_foretold,
             events: batch.events.clone(),
         });
         channel.send(&Request { batches: batches.collect(), ..request })?;
-        let Reply { failure, counts, usage, .. } = channel.receive()?;
+        let Reply { failure, lag_ns, counts, usage, .. } = channel.receive()?;
         self.backlog.clear();
         let mut news = lock(&self.news);
         news.failure = news.failure.take().or(failure);
+        news.lag_max = news.lag_max.max(Duration::from_nanos(lag_ns));
         news.usage = usage.or(news.usage.take());
         for (node, mut report) in counts.into_iter().flatten() {
             self.counted_before.get(&node).into_iter().for_each(|before| report.count_on_from(before));
@@ -220,7 +228,8 @@ impl Worker {
 }
 
 fn batch(at: Duration, faults: &[Fault]) -> Batch {
-    Batch { at_ns: clock::to_nanos(at), events: serde_json::to_vec(faults).expect("events are plain data") }
+    let events = serde_json::to_vec(faults).expect("events are plain data");
+    Batch { at_ns: clock::to_nanos(at), is_foretold: false, events }
 }
 
 /// Whether it stays in force for a member whose process is replaced.

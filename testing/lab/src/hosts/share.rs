@@ -1,6 +1,6 @@
 //! One host's part: founds and starts its nodes, then takes fault events from the injector and gives back counts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::fs;
 use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -11,11 +11,12 @@ use anyhow::{Context, Result, ensure};
 use scree_base::{NodeId, PublicKey, SecretKey};
 use scree_faults::{Disk, read_topology};
 use scree_mesh::Settings;
+use tokio::sync::oneshot::error::TryRecvError;
 
 use super::channel::{Channel, Reply, Request};
 use super::told::Told;
 use super::{Files, HostList, Secret};
-use crate::injector::{Boards, Fleet, Order, Storage};
+use crate::injector::{Boards, Fleet, Order, Outcome, Storage};
 use crate::usage::MachineUsage;
 use crate::{Interrupt, Retention, clock};
 
@@ -126,23 +127,39 @@ impl Desk {
 
     fn converse(&self, socket: TcpStream) -> Result<()> {
         let mut channel = Channel::answer(socket, &self.key, &self.injector)?;
-        let mut told = Told::default();
+        let (mut told, mut foretold) = (Told::default(), VecDeque::new());
         loop {
-            let reply = self.reply_to(channel.receive()?, &mut told)?;
+            let reply = self.reply_to(channel.receive()?, &mut told, &mut foretold)?;
             channel.send(&reply)?;
         }
     }
 
-    fn reply_to(&self, request: Request, told: &mut Told) -> Result<Reply> {
-        let mut failure = None;
+    fn reply_to(&self, request: Request, told: &mut Told, foretold: &mut VecDeque<Outcome>) -> Result<Reply> {
+        let (mut failure, mut lag) = (None, Duration::ZERO);
         for batch in request.batches {
-            let (order, outcome) = Order::new(batch.events.into(), Duration::from_nanos(batch.at_ns).min(clock::now()));
+            let make = if batch.is_foretold { Order::foretold } else { Order::new };
+            let (order, outcome) = make(batch.events.into(), Duration::from_nanos(batch.at_ns));
             ensure!(self.orders.send(order).is_ok(), "the host is shutting down");
-            failure = failure.or(outcome.blocking_recv()?.err().map(|failure| failure.to_string()));
+            if batch.is_foretold {
+                foretold.push_back(outcome);
+            } else {
+                failure = failure.or(outcome.blocking_recv()?.err());
+            }
+        }
+        while let Some(outcome) = foretold.front_mut() {
+            match outcome.try_recv() {
+                Err(TryRecvError::Empty) => break,
+                outcome => match outcome? {
+                    Ok(late) => lag = lag.max(late),
+                    Err(trouble) => failure = failure.or(Some(trouble)),
+                },
+            }
+            foretold.pop_front();
         }
         Ok(Reply {
             incarnation: self.incarnation,
-            failure,
+            failure: failure.map(|failure| failure.to_string()),
+            lag_ns: clock::to_nanos(lag),
             counts: request.wants_counts.then(|| told.news(self.boards.reports(), request.wants_usage)),
             usage: request.wants_usage.then(|| MachineUsage::measure(&self.boards.reports(), &self.dir)),
             clock_ns: clock::to_nanos(clock::now()),

@@ -21,6 +21,16 @@ pub trait Control: Sync {
         self.inject(faults)
     }
 
+    /// How far ahead of their time it wants the events that can be foretold, if at all.
+    fn notice(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Each list takes effect at its time, on [the clock](crate::clock). Only for one that wants notice.
+    fn foretell(&self, _lists: &[(Duration, Vec<Fault>)]) -> Result<()> {
+        unreachable!("it wants no notice")
+    }
+
     fn nodes(&self) -> Result<BTreeMap<NodeId, NodeReport>>;
 
     /// Of each machine that answers.
@@ -46,8 +56,8 @@ pub trait Control: Sync {
 pub struct Reach {
     pub machines: usize,
     pub out_of_touch: Vec<usize>,
-    /// The longest that dispatched events took to be in force.
-    pub lag_max: Duration,
+    /// For each machine, the longest that dispatched or foretold events took to be in force.
+    pub lags_max: Vec<Duration>,
 }
 
 /// A mesh on this machine.
@@ -78,7 +88,7 @@ impl Control for Local {
     }
 
     fn reach(&self) -> Reach {
-        Reach { machines: 1, out_of_touch: Vec::new(), lag_max: Duration::ZERO }
+        Reach { machines: 1, out_of_touch: Vec::new(), lags_max: Vec::new() }
     }
 
     fn strain(&self) -> Result<Option<Strain>> {

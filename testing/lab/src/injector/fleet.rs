@@ -13,11 +13,11 @@ use scree_attack::{Gang, Informer};
 use scree_base::{NodeId, Topology};
 use scree_faults::{Corruption, Disk, Fault, Lines, LinkChange, Links, Members, Unsynced};
 
-use super::order::{Boards, Failure, Order};
+use super::order::{Agenda, Boards, Failure, Order};
 use super::process::Process;
 use super::storage::Storage;
 use crate::board::{Condition, Gauge, Memory};
-use crate::{Interrupt, kernel};
+use crate::{Interrupt, clock, kernel};
 
 /// How stale the pid of a node that died by itself can be.
 const REAP_GAP: Duration = Duration::from_millis(100);
@@ -83,11 +83,15 @@ impl Fleet {
 
     /// Applies one list of events at a time. Call it on the thread that started the nodes, to which they are tied.
     pub fn obey(mut self, orders: &Receiver<Order>, interrupt: &Interrupt) -> Result<()> {
+        let mut agenda = Agenda::default();
         while !interrupt.is_raised() {
-            match orders.recv_timeout(REAP_GAP) {
-                Ok(order) => order.answer(|faults, at| self.inject(faults, at)),
-                Err(RecvTimeoutError::Timeout) => {}
+            let patience = agenda.next_at().map_or(REAP_GAP, |at| at.saturating_sub(clock::now()).min(REAP_GAP));
+            let arrival = match orders.recv_timeout(patience) {
                 Err(RecvTimeoutError::Disconnected) => bail!("nothing listens for events any more"),
+                arrival => arrival.ok(),
+            };
+            for order in agenda.take_due(clock::now(), arrival) {
+                order.answer(|faults, at| self.inject(faults, at));
             }
             self.reap();
         }

@@ -41,7 +41,7 @@ async fn events(State(orders): State<mpsc::Sender<Order>>, body: Bytes) -> (Stat
     let (order, answer) = Order::new(body, clock::now());
     orders.send(order).expect("the injector outlives its server");
     match answer.await.expect("every request is answered") {
-        Ok(()) => (StatusCode::OK, String::new()),
+        Ok(_) => (StatusCode::OK, String::new()),
         Err(failure @ Failure::Refused(_)) => (StatusCode::BAD_REQUEST, format!("{failure}\n")),
         Err(failure @ Failure::Broken(_)) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{failure}\n")),
     }

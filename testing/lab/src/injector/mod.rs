@@ -20,7 +20,7 @@ use crate::tether::Tether;
 pub use client::Client;
 pub(crate) use control::{Control, Local, Reach};
 pub(crate) use fleet::Fleet;
-pub(crate) use order::{Boards, Order};
+pub(crate) use order::{Boards, Order, Outcome};
 pub(crate) use storage::Storage;
 
 #[derive(clap::Args)]

@@ -1,6 +1,6 @@
 //! How events reach the one thread that may apply them, and how counts are read without it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +12,21 @@ use tokio::sync::oneshot;
 
 use super::NodeReport;
 use crate::board::{Board, Gauge};
+use crate::clock;
 
 pub struct Order {
     events: Bytes,
     at: Duration,
-    outcome: oneshot::Sender<Result<(), Failure>>,
+    is_foretold: bool,
+    outcome: oneshot::Sender<Result<Duration, Failure>>,
 }
+
+/// If all went well, how long after their time the events were in force.
+pub type Outcome = oneshot::Receiver<Result<Duration, Failure>>;
+
+/// The orders that have come ahead of their time, the earliest first.
+#[derive(Default)]
+pub(super) struct Agenda(VecDeque<Order>);
 
 pub enum Failure {
     /// The events make no sense, and none was applied.
@@ -31,14 +40,37 @@ pub struct Boards(pub(super) Arc<[(NodeId, Arc<Board>)]>);
 
 impl Order {
     /// `events` is a list in JSON. Changes of links count from `at`.
-    pub fn new(events: Bytes, at: Duration) -> (Order, oneshot::Receiver<Result<(), Failure>>) {
+    pub fn new(events: Bytes, at: Duration) -> (Order, Outcome) {
         let (outcome, answer) = oneshot::channel();
-        (Order { events, at, outcome }, answer)
+        (Order { events, at, is_foretold: false, outcome }, answer)
+    }
+
+    /// It waits for its time.
+    pub fn foretold(events: Bytes, at: Duration) -> (Order, Outcome) {
+        let (order, outcome) = Order::new(events, at);
+        (Order { is_foretold: true, ..order }, outcome)
     }
 
     pub(super) fn answer(self, inject: impl FnOnce(&[Fault], Duration) -> Result<(), Failure>) {
         let faults = serde_json::from_slice::<Vec<Fault>>(&self.events).map_err(|error| Failure::Refused(error.into()));
-        self.outcome.send(faults.and_then(|faults| inject(&faults, self.at))).ok();
+        let outcome = faults.and_then(|faults| inject(&faults, self.at.min(clock::now())));
+        self.outcome.send(outcome.map(|()| clock::now().saturating_sub(self.at))).ok();
+    }
+}
+
+impl Agenda {
+    pub fn next_at(&self) -> Option<Duration> {
+        self.0.front().map(|order| order.at)
+    }
+
+    /// Returns the orders to apply now. One that cannot wait comes after all that were foretold for before its time.
+    pub fn take_due(&mut self, now: Duration, arrival: Option<Order>) -> Vec<Order> {
+        let mut until = now;
+        if let Some(order) = arrival {
+            until = if order.is_foretold { now } else { now.max(order.at) };
+            self.0.insert(self.0.partition_point(|other| other.at <= order.at), order);
+        }
+        self.0.drain(..self.0.partition_point(|order| order.at <= until)).collect()
     }
 }
 
@@ -60,5 +92,24 @@ impl Boards {
             packets_harmed: board.get(Gauge::PacketsHarmed),
         };
         self.0.iter().map(|(node, board)| (*node, report(board))).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_foretold_order_waits_for_its_time_or_for_a_later_one_that_cannot_wait() {
+        let (mut agenda, s) = (Agenda::default(), Duration::from_secs);
+        let mut due = |now, arrival: Option<(Order, Outcome)>| {
+            Vec::from_iter(agenda.take_due(s(now), arrival.map(|it| it.0)).iter().map(|order| order.at.as_secs()))
+        };
+        for at in [2, 4, 6] {
+            assert!(due(1, Some(Order::foretold(Bytes::new(), s(at)))).is_empty());
+        }
+        assert_eq!(due(2, None), [2]);
+        assert_eq!(due(3, Some(Order::new(Bytes::new(), s(5)))), [4, 5]);
+        assert_eq!(due(9, Some(Order::foretold(Bytes::new(), s(7)))), [6, 7]);
     }
 }

@@ -9,6 +9,7 @@ use scree_base::NodeId;
 use scree_faults::{Disk, Fault, Links, Load, Members, Quarry, Reaper, Roles, Shape, Timed};
 
 use super::Stage;
+use crate::clock;
 use crate::injector::{Control, NodeReport};
 
 pub struct Adversary<'a> {
@@ -35,6 +36,8 @@ pub struct Damage {
     sender_disks_lost: BTreeMap<NodeId, Duration>,
     /// The longest that an event took to be in force after it was due.
     pub lag_max: Duration,
+    /// The longest that the hunter took to look and strike.
+    pub hunter_lag_max: Duration,
 }
 
 impl<'a> Adversary<'a> {
@@ -55,9 +58,29 @@ impl<'a> Adversary<'a> {
             let count =
                 timeline.iter().take_while(|timed| timed.at <= now_s && !concerns_processes(&timed.fault)).count();
             let batch = timeline.split_off(..count.max(1)).expect("the count is within the timeline");
-            self.inject(&batch.iter().map(|timed| self.resolve(timed)).collect::<Vec<_>>())?;
+            let (foretold, others): (Vec<_>, Vec<_>) = batch.iter().partition(|timed| self.is_foretold(timed));
+            foretold.iter().for_each(|timed| self.damage().note_coming(self.stage.now(), &timed.fault));
+            self.inject(&others.into_iter().map(|timed| self.resolve(timed)).collect::<Vec<_>>())?;
             let mut damage = self.damage();
             damage.lag_max = damage.lag_max.max(self.stage.now().saturating_sub(due));
+        }
+        Ok(())
+    }
+
+    /// Sends ahead, a second's worth at a time, the events that [`Adversary::play`] then only notes. The load is to
+    /// start at `zero`.
+    pub fn foretell(&self, timeline: &[Timed], zero: Duration) -> Result<()> {
+        let Some(notice) = self.injector.notice() else { return Ok(()) };
+        let timeline = Vec::from_iter(timeline.iter().filter(|timed| self.is_foretold(timed)));
+        let time = |at_s| zero + Duration::from_secs_f64(at_s);
+        for second in timeline.chunk_by(|a, b| a.at.floor() == b.at.floor()) {
+            self.stage.interrupt.sleep((time(second[0].at.floor()) - notice).saturating_sub(clock::now()))?;
+            for timed in second.iter().filter(|timed| matches!(timed.fault, Fault::Corrupt { .. })) {
+                let (mut damage, at) = (self.damage(), SystemTime::now() + time(timed.at).saturating_sub(clock::now()));
+                timed.fault.nodes().iter().for_each(|&relay| _ = damage.first_corrupt.entry(relay).or_insert(at));
+            }
+            let list = |events: &[&Timed]| (time(events[0].at), events.iter().map(|it| it.fault.clone()).collect());
+            self.injector.foretell(&Vec::from_iter(second.chunk_by(|a, b| a.at == b.at).map(list)))?;
         }
         Ok(())
     }
@@ -67,15 +90,19 @@ impl<'a> Adversary<'a> {
         let mut before = self.injector.nodes()?;
         for at_s in load.turns_s(hunter.every_s) {
             self.stage.sleep_until(Duration::from_secs_f64(at_s))?;
-            let (reports, damage) = (self.injector.nodes()?, self.damage().clone());
-            let running = reports.iter().filter(|(node, report)| report.pid.is_some() && !damage.paused.contains(node));
+            let (reports, damage) = (self.injector.nodes()?, self.damage());
+            let (corrupt, paused) = (damage.corrupt.clone(), damage.paused.clone());
+            drop(damage);
+            let running = reports.iter().filter(|(node, report)| report.pid.is_some() && !paused.contains(node));
             let quarry = running.map(|(&relay, report)| Quarry {
                 relay,
                 payload_bytes: payload_since(&before, relay, report),
-                corrupt_since: damage.corrupt.get(&relay).copied(),
+                corrupt_since: corrupt.get(&relay).copied(),
             });
             self.inject(&hunter.strike(quarry))?;
             before = reports;
+            let (mut damage, lag) = (self.damage(), self.stage.now().saturating_sub(Duration::from_secs_f64(at_s)));
+            damage.hunter_lag_max = damage.hunter_lag_max.max(lag);
         }
         Ok(())
     }
@@ -112,6 +139,10 @@ impl<'a> Adversary<'a> {
         self.inject(&cures)
     }
 
+    fn is_foretold(&self, timed: &Timed) -> bool {
+        timed.at > 0.0 && changes_sides(&timed.fault) && self.injector.notice().is_some()
+    }
+
     fn resolve(&self, timed: &Timed) -> Fault {
         let damage = self.damage();
         let trouble = |member| [&damage.dead, &damage.paused, &damage.isolated].map(|set| set.contains(&member));
@@ -130,6 +161,9 @@ impl<'a> Adversary<'a> {
 
     /// An event takes effect at some point during the call. So what it excuses is noted before, and the rest after.
     fn inject(&self, faults: &[Fault]) -> Result<()> {
+        if faults.is_empty() {
+            return Ok(());
+        }
         for fault in faults {
             self.damage().note_coming(self.stage.now(), fault);
             if let Fault::Start { nodes, disk: Disk::Empty | Disk::Snapshot } = fault
@@ -155,7 +189,8 @@ impl Damage {
             match fault {
                 Fault::Corrupt { .. } => {
                     self.corrupt.entry(node).or_insert(now);
-                    self.first_corrupt.entry(node).or_insert_with(SystemTime::now);
+                    let first = self.first_corrupt.entry(node).or_insert_with(SystemTime::now);
+                    *first = SystemTime::now().min(*first);
                 }
                 Fault::Heal { .. } => _ = self.corrupt.remove(&node),
                 Fault::Kill { .. } | Fault::Stop { .. } => _ = self.dead.insert(node),

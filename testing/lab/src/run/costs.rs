@@ -66,6 +66,11 @@ impl Costs {
         }
     }
 
+    /// That have been heard of.
+    pub fn nodes(&self) -> usize {
+        self.last.len()
+    }
+
     /// Leaves out the CPU time so far, which went into starting.
     pub fn start_counting(&mut self) {
         self.cpu_before_s = self.cpu_s.clone();

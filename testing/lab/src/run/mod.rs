@@ -28,7 +28,7 @@ use scree_base::NodeId;
 use scree_faults::{Headline, Workload};
 use tokio::runtime::{self, Runtime};
 
-use crate::Interrupt;
+use crate::{Interrupt, clock};
 use adversary::Adversary;
 use leaders::Leaders;
 pub use report::{Progress, Report};
@@ -119,9 +119,14 @@ impl Run<'_> {
         self.watch.inspect_nodes()?;
         self.watch.costs.start_counting();
 
-        stage.start_clock();
+        let notice = self.target.control.notice().unwrap_or_default();
+        let zero = clock::now() + notice;
         std::thread::scope(|scope| {
+            let herald = scope.spawn(move || adversary.foretell(during, zero));
+            stage.interrupt.sleep(notice)?;
+            stage.start_clock();
             let threads = vec![
+                herald,
                 scope.spawn(|| stage.pace(load.schedule(rand::random()))),
                 scope.spawn(|| stage.sleep_until(Duration::from_secs_f64(load.seconds))),
                 scope.spawn(|| adversary.play(during)),
@@ -175,6 +180,7 @@ impl Run<'_> {
             proofs::verify_exclusions(stage, &target.admin(stage.leaders.of(NodeId::SENDER)), &target.root, &damage)?;
         watch.verify_receipts();
         let (ledger, once_corrupt) = (stage.ledger(), damage.first_corrupt.into_keys().collect());
+        let lags = target.control.reach().lags_max;
         Ok(Report {
             violations: ledger.violations.0.clone(),
             messages_due: ledger.meter.due,
@@ -190,7 +196,9 @@ impl Run<'_> {
             receipts_verified: watch.receipts_verified,
             startup_s: target.startup.as_secs_f64(),
             drain_s: drain.as_secs_f64(),
-            fault_lag_max_s: damage.lag_max.max(target.control.reach().lag_max).as_secs_f64(),
+            fault_lag_max_s: lags.iter().copied().fold(damage.lag_max, Duration::max).as_secs_f64(),
+            fault_lags_by_machine_ms: lags.iter().map(Duration::as_millis).collect(),
+            hunter_lag_max_s: damage.hunter_lag_max.as_secs_f64(),
             waits_over_time: ledger.history.slices(),
             seconds: watch.seconds,
             vitals: watch.vitals,

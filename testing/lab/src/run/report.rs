@@ -38,6 +38,9 @@ pub struct Report {
     pub drain_s: f64,
     /// The longest that an event took to be in force after it was due.
     pub fault_lag_max_s: f64,
+    pub fault_lags_by_machine_ms: Vec<u128>,
+    /// From a turn of the hunter until its blow was on its way.
+    pub hunter_lag_max_s: f64,
     pub waits_over_time: Vec<Slice>,
     /// One for each line of progress.
     pub seconds: Vec<Progress>,

@@ -1,4 +1,4 @@
-//! Looks at the mesh while a run lasts: at progress and the nodes each second, and at the machines every ten.
+//! Looks at the mesh while a run lasts: at progress and the nodes each second, and at the machines less often.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,7 +16,9 @@ use super::{Progress, Stage, Target, proofs};
 pub const NAP: Duration = Duration::from_millis(20);
 /// For a sender that may have been cut off a moment ago.
 const GLANCE_WAIT_MAX: Duration = Duration::from_secs(2);
+/// For every so many nodes. A look reads a dozen files of each process, which holds up the relays on a crowded core.
 const VITALS_GAP_S: u64 = 10;
+const VITALS_NODES: usize = 2500;
 /// A relay is on a route in use if it carries this share of what the busiest does.
 const CARRIER_SHARE_MIN: f64 = 0.1;
 
@@ -61,7 +63,9 @@ impl<'a> Watch<'a> {
         }
         self.report_progress(now)?;
         self.verify_receipts();
-        if now.as_secs() / VITALS_GAP_S > self.vitals.len() as u64 {
+        if now.as_secs() / (VITALS_GAP_S * self.costs.nodes().div_ceil(VITALS_NODES).max(1) as u64)
+            > self.vitals.len() as u64
+        {
             self.take_vitals(now)?;
         }
         Ok(())
