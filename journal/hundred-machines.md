@@ -33,3 +33,8 @@ The same job ran on a new set of machines, which lost far more time to their nei
 
 **That ranks nothing,** since the stolen time differs as much as the builds. The new router fell 7 s behind in its first 20 s, and was catching up at the end. Its scouts added few datagrams: 973 a second
 on the median host, against 935. In all five runs the waits follow the time that is stolen from the endpoints, so that is the next thing to trace. No run broke a promise.
+
+## Where a hundred machines' time goes
+
+The injector now keeps time, and each host accounts for its cores. With the router that trusts delivered load, do 100 machines hold the rate with a p99 under 600 ms, and is the rig fit for 1,000?
+Which hosts are the slowest, and why? And what is gained if relays pass on floods only in their spare time? One machine has neither the tunnels nor the stolen time.
