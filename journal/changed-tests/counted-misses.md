@@ -36,12 +36,12 @@ The search's count has one to spare, since two would pass only 97.6 times in 100
 | Scapegoats | The price of sharing a relay | 40 of 47 |
 | Idle links | The charge for a false plea of an outage | 18 of 24 |
 | Hoarders | Both the search's new paths and the floods | 17 of 32. Either alone stands in for the other, with 1 and 3. Without the search's scores 4 miss, and without its candidates 2 |
-| Throttles | The search's new paths, its scores, its candidates, the floods, or the first and last | **Not caught:** 13, 7, 6, 1 and 5 dip, where 9 of these 24 do today |
+| Throttles | `Reputation::handle_failure` | 23 of 24, where 9 dip today. It does **not** notice the loss of the search's new paths (13), scores (7) or candidates (6), or of the floods (1) |
 
-Two defences that these tests were written for show no gain on seeds 1 to 15. Hoarders never miss with [late bytes counted twice](../trickle.md#bytes-that-counted-twice), and throttles dip on 8 without
-[the weight of strikes](../bugs/throttles-keep-drawing-data.md), as they do on 7 with it. **Among throttles the floods do harm,** since the rate dips on one seed without them.
+Two defences that these tests were written for show no gain on seeds 1 to 15. Hoarders never miss with [late bytes counted twice](../trickle.md#bytes-that-counted-twice), and throttles dip on 7, with or without
+[the weight of strikes](../bugs/throttles-keep-drawing-data.md). **Among throttles the floods do harm,** since the rate dips on one seed without them.
 
 ## Cost
 
-The counts take about 22 CPU-minutes on a busy machine, of which the old forms took 10. `among_scapegoats` was played twice in CI, once for each of its two tests, which gives 6 of the 12 back.
-None is in `tests/quick`.
+By the runs' mean times on a busy machine, the counts take 21 CPU-minutes. The old forms took 16, since CI played the 47 seeds of scapegoats once for each of two tests.
+The scapegoats' expected failure takes about 4 more, until it has found a miss. None is in `tests/quick`.
