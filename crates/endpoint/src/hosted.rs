@@ -1,36 +1,43 @@
 //! All streams of a site, in either role.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU8, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::Router;
 use itertools::Itertools;
 use scree_api::NO_SUCH_STREAM;
+use scree_base::{NodeId, Verified};
 use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
+use scree_group::{Member, Roster};
 use scree_log::Disk;
 use scree_net::Identity;
 use scree_node::Config;
 use scree_stream::{Endpoint, MAIN, Receiver, Report};
+use tokio::sync::watch;
 
 use crate::call_error::{CallError, Cause};
-use crate::folders::streams::{left_out_among, refuse_streams_in_groups, stream_config, stream_file, usual_folders};
+use crate::driver::{Role, order};
+use crate::folders::streams::{left_out_among, stream_config, stream_file, usual_folders};
+use crate::known_streams::KnownStreams;
+use crate::member;
 use crate::receiving::{Receiving, readers};
 use crate::sending::{Sending, submit};
 use crate::stream::{Site, Stream};
 use crate::watch::Watched;
+
+/// Within the time that `scree drain` waits for an answer.
+const ORDER_WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub struct Hosted {
     /// `main` is first.
     slots: Vec<Slot>,
     /// The slot of each of the carrier's numbers.
     numbered: Vec<usize>,
-    left_out: BTreeSet<String>,
-    /// 0 until the far site has been heard.
-    far_streams: AtomicU8,
+    pub known: Arc<KnownStreams>,
+    /// Whether this machine has the site's way into the mesh. In a group that is the leader of `main`.
+    leads_site: watch::Sender<bool>,
     /// Locked while a stream is told of it, so that one that opens meanwhile misses nothing.
     standing: Mutex<Standing>,
 }
@@ -65,6 +72,9 @@ pub struct Planned {
 
 struct Standing {
     identity: Identity,
+    /// The newest that a reload has brought a member.
+    roster: Option<Verified<Roster>>,
+    is_retired: bool,
     is_fenced: bool,
 }
 
@@ -95,8 +105,12 @@ impl Service {
         with_driver!(self, driver => driver.report())
     }
 
-    fn take(&self, Standing { identity: Identity { charter, key, .. }, is_fenced }: &Standing) {
-        let is_retired = *is_fenced || !charter.accepts(charter.node, &key.public());
+    /// `None` at a lone end.
+    fn with_member<T>(&self, look: impl FnOnce(&Member) -> T) -> Option<T> {
+        with_driver!(self, driver => driver.inspect(|role, _| role.leadership().seated.member().map(look)))
+    }
+
+    fn take(&self, Identity { charter, key, .. }: &Identity, is_retired: bool) {
         with_driver!(self, driver => driver.drive(|role, _| {
             role.leadership.is_retired = is_retired;
             if !is_retired {
@@ -104,12 +118,24 @@ impl Service {
             }
         }));
     }
+
+    /// A group that is to grow keeps its members until they restart, which is a failure only if one has lost its key.
+    fn take_roster(&self, Standing { identity: Identity { charter, .. }, roster, .. }: &Standing) -> Result<()> {
+        let Some(roster) = roster.clone() else { return Ok(()) };
+        if let Err(error) = with_driver!(self, driver => order(driver, |member| member.handle_roster(roster)))? {
+            let counts = |key| charter.accepted_of_end(charter.node).any(|it| it.unverified().keys.signing == key);
+            let words = format!("the group keeps its members: {error}");
+            let do_all_count = self.with_member(|member| member.roster().seats.iter().all(|holder| counts(holder.key)));
+            ensure!(do_all_count == Some(true), words);
+            tracing::warn!("{words}");
+        }
+        Ok(())
+    }
 }
 
 impl Hosted {
     /// No stream is open yet. Also gives those beside `main` that can be opened.
     pub fn plan(config: &Config, identity: &Identity, data: &dyn Disk) -> Result<(Hosted, Carrier, Vec<Planned>)> {
-        refuse_streams_in_groups(config, &identity.charter)?;
         let (mut slots, mut numbered) = (vec![Slot::new(MAIN)], vec![0]);
         let (mut carrier, mut planned) = (Carrier::default(), Vec::new());
         for name in config.endpoint()?.streams.keys() {
@@ -124,17 +150,15 @@ impl Hosted {
             slots.push(slot);
         }
         let left_out = left_out_among(config, data.list_unsealed().context("cannot list the data folder")?)?;
-        let standing = Mutex::new(Standing { identity: identity.clone(), is_fenced: false });
-        let hosted = Hosted { slots, numbered, left_out, far_streams: 0.into(), standing };
+        let known = KnownStreams::new(config.endpoint()?.streams.keys().cloned(), left_out).into();
+        let standing = Standing { identity: identity.clone(), roster: None, is_retired: false, is_fenced: false };
+        let hosted =
+            Hosted { slots, numbered, known, leads_site: watch::Sender::new(false), standing: standing.into() };
         Ok((hosted, carrier, planned))
     }
 
     pub fn main_port(&self) -> Port {
-        Port::main_among(self.known_streams())
-    }
-
-    pub fn set_main(&self, main: Open) {
-        assert!(self.slots[0].open.set(main).is_ok(), "main opens once");
+        Port::main_among(self.known.count())
     }
 
     pub fn main(&self) -> &Open {
@@ -150,18 +174,40 @@ impl Hosted {
         self.slots.len() > 1
     }
 
-    /// Those that have a folder here, and that the config leaves out.
-    pub fn left_out(&self) -> &BTreeSet<String> {
-        &self.left_out
+    /// From the mesh's thread, at each of its turns.
+    pub fn note_lead(&self, leads: bool) {
+        if *self.leads_site.borrow() != leads {
+            self.known.set_far_count(None);
+            self.leads_site.send_replace(leads);
+        }
     }
 
-    pub fn known_streams(&self) -> u8 {
-        u8::try_from(self.slots.len() + self.left_out.len()).unwrap_or(u8::MAX)
+    pub fn subscribe_to_lead(&self) -> watch::Receiver<bool> {
+        self.leads_site.subscribe()
     }
 
-    /// What the far site has last given as its [`Hosted::known_streams`].
-    pub fn far_streams(&self) -> Option<u8> {
-        Some(self.far_streams.load(Ordering::SeqCst)).filter(|&count| count > 0)
+    /// How well this member could lead the further streams, as a sum over them. A stream counts for nothing unless it is
+    /// open, current and writable here.
+    pub fn ability(&self) -> u32 {
+        let of_member = |it: &Member| {
+            let is_current = it.report().members[it.seat()].standing == scree_group::Standing::Current;
+            if is_current { it.fitness() as u32 } else { 0 }
+        };
+        self.further().filter_map(|open| open.service.with_member(of_member)).sum()
+    }
+
+    /// Whether this member leads some further stream's group, with or without the site.
+    pub fn leads_further(&self) -> bool {
+        self.further().any(|open| open.service.with_member(|it| it.leader() == Some(it.seat())) == Some(true))
+    }
+
+    /// In each stream that waits for that member. It fails only if none takes the order.
+    pub fn excuse(&self, name: NodeId) -> Result<()> {
+        let excuse = |open: &Open| with_driver!(&open.service, driver => member::excuse(driver, name));
+        self.open()
+            .map(excuse)
+            .reduce(|earlier, next| earlier.or_else(|error| next.or(Err(error))))
+            .context("no stream is open")?
     }
 
     /// An empty name is `main`'s.
@@ -190,8 +236,8 @@ impl Hosted {
     /// Returns at once. To a stream that is not open yet, what it misses is like any gap.
     pub fn deliver(&self, carrier: &Carrier, number: usize, inputs: Vec<Input>, packet_gap: Duration) {
         // First, so that no answer of the far site is judged by an older count.
-        if let Some(count) = carrier.far_streams().filter(|&count| Some(count) != self.far_streams()) {
-            self.far_streams.store(count, Ordering::SeqCst);
+        if number == 0 {
+            self.known.set_far_count(carrier.far_streams());
         }
         if let Some(open) = self.slots[self.numbered[number]].open.get() {
             with_driver!(&open.service, driver => {
@@ -201,17 +247,30 @@ impl Hosted {
         }
     }
 
-    /// Of each stream that this site sends. It blocks, and one that fails holds up no other.
+    /// Of each stream that this site sends. It blocks, and one that fails or hangs holds up no other.
     pub fn set_intakes_closed(&self, is_closed: bool) -> Result<()> {
-        let order = |slot: &Slot| match &slot.served()?.service {
-            Service::Sending(it) => it.intake.set_closed(is_closed, &it.driver),
-            Service::Receiving(_) => Ok(()),
+        let deadline = Instant::now() + ORDER_WAIT_MAX;
+        let begin = |slot: &Slot| -> Result<Option<mpsc::Receiver<Result<()>>>> {
+            let Service::Sending(it) = &slot.served()?.service else { return Ok(None) };
+            let (intake, driver, (done, outcome)) = (it.intake.clone(), it.driver.clone(), mpsc::channel());
+            std::thread::Builder::new().spawn(move || done.send(intake.set_closed(is_closed, &driver)))?;
+            Ok(Some(outcome))
         };
-        let failures = self.slots.iter().filter_map(|slot| Some((&slot.name, order(slot).err()?)));
-        match &failures.collect_vec()[..] {
+        let finish = |outcome: mpsc::Receiver<Result<()>>| {
+            let patience = deadline.saturating_duration_since(Instant::now());
+            outcome.recv_timeout(patience).map_err(|_| anyhow!("the anchor's disk does not answer"))?
+        };
+        let begun = self.slots.iter().filter_map(|slot| Some((&slot.name, begin(slot).transpose()?))).collect_vec();
+        let (done, failures): (Vec<_>, Vec<_>) = begun
+            .into_iter()
+            .map(|(name, it)| it.and_then(finish).map(|()| name).map_err(|error| (name, error)))
+            .partition_result();
+        let failed = failures.iter().map(|(name, error)| format!("in {name}, {error}"));
+        let done = (!done.is_empty()).then(|| format!("it holds in {}", done.iter().join(", ")));
+        match &failures[..] {
             [] => Ok(()),
             [(_, error)] if !self.has_several() => bail!("{error}"),
-            failures => bail!("{}", failures.iter().map(|(name, error)| format!("in {name}, {error}")).join("; ")),
+            _ => bail!("{}", done.into_iter().chain(failed).join("; ")),
         }
     }
 
@@ -219,13 +278,18 @@ impl Hosted {
     pub fn leave(&self) -> bool {
         let receivers = self.slots.iter().filter_map(|slot| self.receiving(&slot.name).ok());
         let leave = |it: &mut Receiver| it.confirmations().is_empty() || it.leave();
-        let stays = |it: &&readers::Service| !it.driver.drive(|role, _| crate::Role::receiver(role).is_none_or(leave));
+        let stays = |it: &&readers::Service| !it.driver.drive(|role, _| Role::receiver(role).is_none_or(leave));
         receivers.filter(stays).count() == 0
     }
 
-    /// For all but `main`, and before the mesh endpoint lets in any new key.
+    /// Before the mesh endpoint lets in any new key.
     pub fn reload(&self, identity: &Identity) {
-        self.change_standing(|standing| standing.identity = identity.clone());
+        self.change_standing(|standing| (standing.identity, standing.is_retired) = (identity.clone(), false));
+    }
+
+    /// Until the next reload.
+    pub fn retire(&self) {
+        self.change_standing(|standing| standing.is_retired = true);
     }
 
     /// Ends the service of all but `main`, which alone hears that another machine has taken the site.
@@ -233,10 +297,19 @@ impl Hosted {
         self.change_standing(|standing| standing.is_fenced = true);
     }
 
+    /// Every stream is given it, whatever the others say.
+    pub fn take_roster(&self, roster: Verified<Roster>) -> Result<()> {
+        let mut standing = self.standing();
+        standing.roster = Some(roster);
+        self.open().map(|open| open.service.take_roster(&standing)).fold(Ok(()), Result::and)
+    }
+
     fn change_standing(&self, change: impl FnOnce(&mut Standing)) {
         let mut standing = self.standing();
         change(&mut standing);
-        self.slots[1..].iter().filter_map(|slot| slot.open.get()).for_each(|open| open.service.take(&standing));
+        for (index, open) in self.slots.iter().enumerate().filter_map(|(index, it)| Some((index, it.open.get()?))) {
+            open.service.take(&standing.identity, standing.retires(index));
+        }
     }
 
     pub fn identity(&self) -> Identity {
@@ -245,12 +318,30 @@ impl Hosted {
 
     pub fn admit(&self, slot: usize, open: Open) {
         let standing = self.standing();
-        open.service.take(&standing);
+        open.service.take(&standing.identity, standing.retires(slot));
+        if let Err(error) = open.service.take_roster(&standing) {
+            tracing::error!("{error}");
+        }
         assert!(self.slots[slot].open.set(open).is_ok(), "a stream opens once");
+    }
+
+    fn open(&self) -> impl Iterator<Item = &Open> {
+        self.slots.iter().filter_map(|slot| slot.open.get())
+    }
+
+    fn further(&self) -> impl Iterator<Item = &Open> {
+        self.slots[1..].iter().filter_map(|slot| slot.open.get())
     }
 
     fn standing(&self) -> MutexGuard<'_, Standing> {
         self.standing.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Standing {
+    /// A fenced `main` stays, to tell its clients why.
+    fn retires(&self, slot: usize) -> bool {
+        self.is_retired || self.is_fenced && slot > 0
     }
 }
 

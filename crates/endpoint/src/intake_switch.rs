@@ -34,7 +34,15 @@ impl IntakeSwitch {
     /// Blocks until that is synced, or committed.
     pub fn set_closed(&self, is_closed: bool, driver: &Driver<impl Role>) -> Result<()> {
         let Some(anchor) = &self.anchor else { return commit(is_closed, driver) };
-        let anchor = anchor.lock().expect("nothing panics under this lock");
+        // Orders that queued behind a hung one would pile up, and take effect in any order.
+        let deadline = Instant::now() + COMMIT_WAIT_MAX;
+        let anchor = loop {
+            match anchor.try_lock() {
+                Ok(anchor) => break anchor,
+                Err(_) => ensure!(Instant::now() < deadline, "the anchor's disk has yet to take an earlier order"),
+            }
+            std::thread::sleep(CHECK_GAP);
+        };
         match if is_closed { anchor.create(DRAINED).map(drop) } else { anchor.remove(DRAINED) } {
             Err(error) if is_closed || error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
             _ => anchor.sync()?,

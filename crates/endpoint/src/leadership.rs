@@ -19,6 +19,8 @@ pub struct Leadership<E> {
     pub plain_refused_at: Option<scree_base::Instant>,
     /// Its key has been withdrawn, so nothing that it told a client would hold. That can be undone.
     pub is_retired: bool,
+    /// Another member leads the site, and so has the way into the mesh and the clients.
+    pub is_aside: bool,
     node: NodeId,
     pub peers: Option<Arc<Peers>>,
     /// Of the roster that `peers` go by.
@@ -46,6 +48,7 @@ impl<E: Machine> Leadership<E> {
             asked: Arc::default(),
             plain_refused_at: None,
             is_retired: false,
+            is_aside: false,
             node,
             peers,
             roster_serial: None,
@@ -71,6 +74,7 @@ impl<E: Machine> Leadership<E> {
             Cause::Unavailable.with(match self.leader().filter(|&leader| leader != self.node) {
                 _ if self.is_retired => format!("this machine has been retired as {}", self.node),
                 Some(leader) => format!("{} does not lead its group; {leader} does", self.node),
+                None if self.seated.term().is_some() => format!("{} does not lead its group", self.node),
                 None => format!("{} does not lead its group, and knows of no leader", self.node),
             })
         })
@@ -121,7 +125,7 @@ impl<E: Machine> Leadership<E> {
     }
 
     fn served_term(&self) -> Option<u64> {
-        self.seated.term().filter(|_| !self.is_retired)
+        self.seated.term().filter(|_| !self.is_retired && !self.is_aside)
     }
 
     fn send_to_peers(&mut self) {

@@ -16,6 +16,7 @@ mod grpc;
 mod hosted;
 mod intake_switch;
 mod kafka;
+mod known_streams;
 mod lag;
 mod leadership;
 mod member;
@@ -35,6 +36,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use scree_base::NodeId;
+use scree_group_net::Hub;
 use scree_log::Disk;
 use scree_mesh::MeshEndpoint;
 use scree_net::{Handle, Identity, Network};
@@ -46,15 +48,16 @@ use self::admin::Admin;
 pub use self::admin::site_status::STREAM_FINDINGS;
 use self::driver::{Driver, Role};
 pub use self::folders::data::{
-    anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_used_anchor, make_units_anchor,
+    anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_members_anchor, lock_members_folders,
+    lock_used_anchor, make_units_anchor,
 };
 pub use self::folders::rehearsal::{rehearse_start, starts_as_member};
 pub use self::folders::shown_stop::last_shown_stop;
-pub use self::folders::streams::{left_out_streams, refuse_streams_in_groups, stream_config, stream_file};
-use self::folders::{OpenLone, data, rehearsal, upgrade};
+pub use self::folders::streams::{left_out_streams, stream_config, stream_file};
+use self::folders::{OpenLone, rehearsal, upgrade};
 use self::hosted::{Hosted, Open, Service};
 use self::kafka::{Gate, Kafka};
-use self::member::{Joining, Parts};
+use self::member::Parts;
 pub use self::opener::LockFolders;
 use self::opener::Opener;
 use self::papers::Papers;
@@ -76,42 +79,39 @@ pub fn run_endpoint(
     identity: Identity,
     network: impl Network,
     courier: Courier,
-    ([disk, anchor], lock_folders): ([Arc<dyn Disk>; 2], LockFolders),
+    (folders, lock_folders): ([Arc<dyn Disk>; 2], LockFolders),
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     if identity.charter.is_group(config.node) {
         tracing::warn!("this endpoint must catch up alone first; restart it once it has, to join its group");
     }
-    run(Start { config, identity, courier, disk, anchor: Some(anchor), lock_folders, joining: None }, network, on_ready)
+    run(Start { config, identity, courier, folders, lock_folders, peers: None }, network, on_ready)
 }
 
-/// The same for a member of a group, which opens its anchor itself. While `is_isolated` says so, it and its peers are
-/// silent to each other.
+/// The same for a member of a group. While `is_isolated` says so, it and its peers are silent to each other.
 pub fn run_member(
     config: &Config,
     identity: Identity,
     network: impl Network,
     courier: Courier,
-    disk: Arc<dyn Disk>,
+    (folders, lock_folders): ([Arc<dyn Disk>; 2], LockFolders),
     is_isolated: impl Fn() -> bool + Send + Sync + 'static,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let address = config.group_address(&identity.charter).context("the charter names no group")?;
     let socket = config::bind(address, "the other members")?;
-    let joining = Some(Joining { peers: Peers::new(is_isolated), key: identity.key.clone(), socket });
-    let lock_folders = Arc::new(lock_folders);
-    run(Start { config, identity, courier, disk, anchor: None, lock_folders, joining }, network, on_ready)
+    let peers = Some(Peers::new(Hub::listen(&identity.key, socket)?, is_isolated));
+    run(Start { config, identity, courier, folders, lock_folders, peers }, network, on_ready)
 }
 
-/// A lone end brings its anchor, and a member its peers.
 struct Start<'a> {
     config: &'a Config,
     identity: Identity,
     courier: Courier,
-    disk: Arc<dyn Disk>,
-    anchor: Option<Arc<dyn Disk>>,
+    folders: [Arc<dyn Disk>; 2],
     lock_folders: LockFolders,
-    joining: Option<Joining>,
+    /// Only a member has any.
+    peers: Option<Arc<Peers>>,
 }
 
 fn run(start: Start, network: impl Network, on_ready: impl FnOnce()) -> Result<()> {
@@ -123,18 +123,17 @@ fn run(start: Start, network: impl Network, on_ready: impl FnOnce()) -> Result<(
 }
 
 fn serve<R: Role>(
-    Start { config, identity, courier, disk, anchor, lock_folders, joining }: Start,
+    Start { config, identity, courier, folders: [disk, anchor], lock_folders, peers }: Start,
     network: impl Network,
     open_lone: OpenLone<R::End>,
     service: fn(&Stream<R>, &Site) -> Service,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let (hosted, carrier, planned) = Hosted::plan(config, &identity, &*disk)?;
-    let papers = Papers::new(config, identity.charter.clone(), disk.clone(), anchor.clone())?;
-    let mesh = site::mesh::open(config, &identity, network, joining.is_some())?;
-    let peers = joining.as_ref().map(|joining| joining.peers.clone());
-    let roster = if joining.is_some() { config.group(&identity.charter)? } else { None };
-    let anchor = anchor.map_or_else(|| data::lock_members_anchor(config, &disk), Ok)?;
+    let lone_anchor = peers.is_none().then(|| anchor.clone());
+    let papers = Papers::new(config, identity.charter.clone(), disk.clone(), lone_anchor, hosted.known.clone())?;
+    let mesh = site::mesh::open(config, &identity, network, peers.is_some())?;
+    let roster = if peers.is_some() { config.group(&identity.charter)? } else { None };
     roster.iter().try_for_each(|_| rehearsal::retire_former_anchor(config, &identity, &*disk, &*anchor))?;
     let (folders, has_room) = ([disk.clone(), anchor.clone()], upgrade::has_spare_room(config, anchor_path(config)?));
     let exclusions = Exclusions::start(folders, has_room, mesh.handle(), peers.clone(), papers.labels.subscribe())?;
@@ -158,13 +157,11 @@ fn serve<R: Role>(
     let case_post =
         CasePost::start(&identity.charter, exclusions.clone(), mesh.handle(), move || in_session.session())?;
 
-    let (reloaded, stream, mesh_endpoint) = (papers.clone(), driver.clone(), mesh.handle());
-    let others = hosted.clone();
+    let (reloaded, streams, mesh_endpoint) = (papers.clone(), hosted.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
-        others.reload(&identity);
-        reloaded.reload(config, identity, &stream, &mesh_endpoint)
+        reloaded.reload(config, identity, &streams, &mesh_endpoint)
     })?;
-    site::mesh::release_once_informed(&reloader, mesh.handle(), peers)?;
+    site::mesh::release_once_informed(&reloader, mesh.handle(), peers.clone())?;
     let crowding = kafka.as_ref().map(Kafka::crowding).unwrap_or_default();
     let watch = Watch::new(
         papers.clone(),
@@ -176,7 +173,7 @@ fn serve<R: Role>(
         config,
     )?;
     let routes = admin::stream::routes(&main, watch.clone(), papers.intake.clone(), front_end.clone());
-    hosted.set_main(Open { service, watch: watch.clone(), routes });
+    hosted.admit(0, Open { service, watch: watch.clone(), routes });
     let (node, endpoint, access) = (config.node, config.endpoint()?, papers.access.clone());
     let api = watch.add_grpc_services(grpc::services(hosted.clone()))?;
     let admin = Admin::new(watch.clone(), hosted.clone(), driver.clone(), exclusions.clone(), papers.clone());
@@ -195,6 +192,7 @@ fn serve<R: Role>(
         hosted: hosted.clone(),
         lock_folders,
         papers: papers.clone(),
+        peers: peers.clone(),
         mesh_endpoint: mesh.handle(),
         clock,
         exclusions: exclusions.clone(),
@@ -212,12 +210,11 @@ fn serve<R: Role>(
     operators.first().spawn(first_contact().then(|()| watching));
     operators.first().spawn(leave_mesh_once_fenced(driver.clone(), hosted.clone(), mesh.handle()));
     operators.first().spawn(watch.clone().follow_readers(store));
-    if let Some(joining) = joining {
-        let (driver, exclusions, mesh_endpoint) = (driver.clone(), exclusions.clone(), mesh.handle());
-        joining.join(
-            Parts { node, papers, driver, mesh_endpoint, exclusions, watch, front_end },
-            operators.first().clone(),
-        )?;
+    if let Some(peers) = peers {
+        member::hand_over_before_termination(driver.clone(), hosted.clone(), operators.first().clone())?;
+        let (hosted, exclusions, mesh_endpoint) = (hosted.clone(), exclusions.clone(), mesh.handle());
+        Parts { node, papers, hosted, peers, driver, mesh_endpoint, exclusions, watch, front_end }
+            .join(operators.first().clone())?;
     } else {
         receiving::farewell::leave_before_termination(config, hosted.clone())?;
     }
@@ -236,14 +233,19 @@ fn serve<R: Role>(
 async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, hosted: Arc<Hosted>, mesh: Handle<MeshEndpoint>) {
     loop {
         // Under the lock, so that this cannot come after the start of the next term.
-        driver.inspect(|role, _| match role.leadership() {
-            it if !it.report().stop.is_some_and(Stop::is_dismissal) => {}
-            it if it.seated.member().is_some() => mesh.call(MeshEndpoint::follow),
-            _ => {
-                hosted.fence();
-                mesh.stop();
+        let is_fenced = driver.inspect(|role, _| {
+            let leadership = role.leadership();
+            let is_dismissed = leadership.report().stop.is_some_and(Stop::is_dismissal);
+            let is_member = leadership.seated.member().is_some();
+            if is_dismissed && is_member {
+                mesh.call(MeshEndpoint::follow);
             }
+            is_dismissed && !is_member
         });
+        if is_fenced {
+            hosted.fence();
+            mesh.stop();
+        }
         tokio::time::sleep(STATE_CHECK_GAP).await;
     }
 }

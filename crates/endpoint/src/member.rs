@@ -1,12 +1,15 @@
 //! What a member of a group does beyond a lone end: it hears its peers, shares its routes, and hands over the lead.
+//!
+//! Each stream has a log and elections of its own. Whoever leads `main` leads the site: it claims the other streams from
+//! whichever members have won them, and makes way if another member could serve more of them.
 
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use scree_base::{NodeId, SecretKey, decode};
-use scree_group::{Refusal, Report, Seat};
+use itertools::Itertools;
+use scree_base::{NodeId, PublicKey, decode};
+use scree_group::{Refusal, Report, Seat, Stranding};
 use scree_group_net::Arrival;
 use scree_mesh::{Line, MeshEndpoint, Routes};
 use scree_net::Handle;
@@ -20,6 +23,7 @@ use super::driver::{Driver, Role, order};
 use super::leadership::member_at;
 use super::papers::Papers;
 use super::watch::Watch;
+use crate::hosted::Hosted;
 use crate::site::exclusions::Exclusions;
 use crate::site::peers::{Gossip, Peers};
 use crate::site::stranding::{Comparison, Crawl, Way};
@@ -29,20 +33,18 @@ use crate::site::vetting::Trust;
 const GOSSIP_GAP: Duration = Duration::from_millis(100);
 /// The heir has half a second to catch up, and then needs two syncs to win.
 const HANDOVER_WAIT_MAX: Duration = Duration::from_secs(2);
+const CLAIMS_WAIT_MAX: Duration = Duration::from_millis(700);
 const FIRST_CONTACT_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A claim may be lost, or come before its author has caught up.
+const CLAIM_GAP: Duration = Duration::from_millis(5);
 const CHECK_GAP: Duration = Duration::from_millis(2);
 
-/// A member that is yet to talk to its peers.
-pub struct Joining {
-    pub peers: Arc<Peers>,
-    pub key: SecretKey,
-    pub socket: TcpListener,
-}
-
-/// The parts of the process that a member's peers bear on.
+/// The parts of the process that a member's peers bear on, in one stream.
 pub struct Parts<R> {
     pub node: NodeId,
     pub papers: Papers,
+    pub hosted: Arc<Hosted>,
+    pub peers: Arc<Peers>,
     pub driver: Arc<Driver<R>>,
     pub mesh_endpoint: Handle<MeshEndpoint>,
     pub exclusions: Exclusions,
@@ -50,21 +52,17 @@ pub struct Parts<R> {
     pub front_end: Option<Arc<scree_kafka::FrontEnd>>,
 }
 
-impl Joining {
-    /// Its tasks last as long as `runtime`.
-    pub fn join(self, parts: Parts<impl Role>, runtime: runtime::Handle) -> Result<()> {
-        let (driver, parts) = (parts.driver.clone(), Arc::new(parts));
-        runtime.spawn(parts.clone().enforce_exclusions());
-        runtime.spawn(parts.clone().gossip(self.peers.clone()));
-        let roster = order(&driver, |member| member.roster().clone())?;
-        let (tasks, peers) = (runtime.clone(), self.peers.clone());
-        self.peers.connect(&self.key, &roster, self.socket, move |arrival| parts.deliver(arrival, &peers, &tasks))?;
-        process::before_termination(HANDOVER_WAIT_MAX, move || match runtime.block_on(hand_over(&driver, None)) {
-            Ok(heir) => tracing::info!("handed over to {heir}, and stopping"),
-            Err(error) if error.downcast_ref() == Some(&Refusal::NotLeader) => {}
-            Err(error) => tracing::warn!("stopping without a handover: {error}"),
-        })
-    }
+/// For a signal to stop.
+pub fn hand_over_before_termination(
+    driver: Arc<Driver<impl Role>>,
+    hosted: Arc<Hosted>,
+    runtime: runtime::Handle,
+) -> Result<()> {
+    process::before_termination(HANDOVER_WAIT_MAX, move || match runtime.block_on(hand_over(&driver, &hosted, None)) {
+        Ok(heir) => tracing::info!("handed over to {heir}, and stopping"),
+        Err(error) if error.downcast_ref() == Some(&Refusal::NotLeader) => {}
+        Err(error) => tracing::warn!("stopping without a handover: {error}"),
+    })
 }
 
 /// Until its peers have dialled it, a member that has just started would take them for absent, and raise an alarm.
@@ -75,8 +73,9 @@ pub async fn await_first_contact(driver: Arc<Driver<impl Role>>) {
     }
 }
 
-/// Returns the new leader, once it has been elected. By default that is the member that is furthest.
-pub async fn hand_over(driver: &Driver<impl Role>, to: Option<NodeId>) -> Result<NodeId> {
+/// Returns the site's new leader, once it has been elected and has claimed what it can. By default that is the member
+/// that is furthest in `main`, whose driver this is.
+pub async fn hand_over(driver: &Driver<impl Role>, hosted: &Hosted, to: Option<NodeId>) -> Result<NodeId> {
     let to = to.map(|name| seat_of(driver, name)).transpose()?;
     let (own, heir) = order(driver, |member| match member.seat() {
         own if member.leader() == Some(own) && to == Some(own) => Ok((None, own)),
@@ -86,7 +85,13 @@ pub async fn hand_over(driver: &Driver<impl Role>, to: Option<NodeId>) -> Result
     loop {
         let (Report { leader, wait, .. }, end) = order(driver, |member| (member.report(), member.roster().end))?;
         match leader.filter(|&leader| Some(leader) != own) {
-            Some(leader) if to.is_none_or(|to| to == leader) => return Ok(member_at(end, leader)),
+            Some(leader) if to.is_none_or(|to| to == leader) => {
+                let deadline = Instant::now() + CLAIMS_WAIT_MAX;
+                while own.is_some() && hosted.leads_further() && Instant::now() < deadline {
+                    sleep(CHECK_GAP).await;
+                }
+                return Ok(member_at(end, leader));
+            }
             Some(leader) => bail!("{} has been elected instead", member_at(end, leader)),
             None if wait.is_some() || Instant::now() >= deadline => {
                 bail!("{} has not taken over; see its status", member_at(end, heir))
@@ -110,8 +115,20 @@ fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {
 }
 
 impl<R: Role> Parts<R> {
+    /// Begins to talk to the peers. Its tasks last as long as `runtime`.
+    pub fn join(self, runtime: runtime::Handle) -> Result<()> {
+        let parts = Arc::new(self);
+        match parts.watch.is_of_main() {
+            true => runtime.spawn(parts.clone().enforce_exclusions()),
+            false => runtime.spawn(parts.clone().follow_site()),
+        };
+        runtime.spawn(parts.clone().gossip());
+        let roster = order(&parts.driver, |member| member.roster().clone())?;
+        Ok(parts.peers.clone().connect(&roster, move |arrival| parts.deliver(arrival, &runtime))?)
+    }
+
     /// Runs on the connection's thread, which saves a wake-up on the way to each commit.
-    fn deliver(&self, arrival: Arrival, peers: &Arc<Peers>, tasks: &runtime::Handle) {
+    fn deliver(&self, arrival: Arrival, tasks: &runtime::Handle) {
         match arrival {
             Arrival::Frame(from, frame) => {
                 if let Ok(Err(error)) = order(&self.driver, |member| member.handle_frame(&from, &frame)) {
@@ -129,20 +146,56 @@ impl<R: Role> Parts<R> {
                 Ok(Gossip::Question(nonce, it)) => drop(tasks.spawn(self.watch.clone().answer(from, nonce, it))),
                 Ok(Gossip::Answer(nonce, answer)) => self.watch.handle_answer(nonce, answer),
                 Ok(Gossip::Trust(its)) => {
-                    peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
+                    self.peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
                 }
-                Ok(Gossip::Informed(its)) => self.follow_informed(peers, its),
+                Ok(Gossip::Informed(its)) => self.follow_informed(its),
+                Ok(Gossip::Claim) => self.yield_to(from),
                 Ok(Gossip::Kafka(message)) => self.front_end.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
             },
         }
     }
 
-    fn follow_informed(&self, peers: &Arc<Peers>, its: Trust) {
-        if peers.vetting().is_group_informed {
+    /// Serves a further stream only while this member leads the site, and claims it meanwhile.
+    async fn follow_site(self: Arc<Self>) {
+        let mut site = self.hosted.subscribe_to_lead();
+        let mut own = self.driver.inspect(|role, _| role.leadership().subscribe());
+        loop {
+            let leads_site = *site.borrow_and_update();
+            self.driver.drive(|role, _| role.leadership().is_aside = !leads_site);
+            if leads_site && own.borrow_and_update().term.is_none() {
+                self.claim();
+                sleep(CLAIM_GAP).await;
+            } else {
+                tokio::select! {
+                    _ = site.changed() => {}
+                    _ = own.changed() => {}
+                }
+            }
+        }
+    }
+
+    fn claim(&self) {
+        let holder = self.driver.inspect(|role, _| {
+            let member = role.leadership().seated.member()?;
+            Some(member.roster().seats[member.leader().filter(|&leader| leader != member.seat())?].key)
+        });
+        holder.into_iter().for_each(|holder| self.peers.gossip(holder, &Gossip::Claim));
+    }
+
+    /// Of two that both take themselves for the site's leader, one soon learns better.
+    fn yield_to(&self, claimant: PublicKey) {
+        if !*self.hosted.subscribe_to_lead().borrow() {
+            order(&self.driver, |member| member.roster().seat_of(&claimant).map(|seat| member.hand_over(Some(seat))))
+                .ok();
+        }
+    }
+
+    fn follow_informed(&self, its: Trust) {
+        if self.peers.vetting().is_group_informed {
             return;
         }
-        let peers = peers.clone();
+        let peers = self.peers.clone();
         self.mesh_endpoint.release(move |mesh_endpoint| {
             let is_informed = !Trust::of(mesh_endpoint.charter()).is_behind(&its);
             peers.vetting().is_group_informed |= is_informed;
@@ -150,7 +203,8 @@ impl<R: Role> Parts<R> {
         });
     }
 
-    async fn gossip(self: Arc<Self>, peers: Arc<Peers>) {
+    async fn gossip(self: Arc<Self>) {
+        let (peers, is_of_main) = (&self.peers, self.watch.is_of_main());
         let (mut comparison, mut crawl) = (Comparison::default(), Crawl::default());
         loop {
             // First, since only the second lets a peer that has just started be elected.
@@ -162,13 +216,14 @@ impl<R: Role> Parts<R> {
             let ((reply, answer), lacked) = (oneshot::channel(), comparison.lacked());
             self.mesh_endpoint.call(move |mesh_endpoint, now| {
                 mesh_endpoint.try_lines(now, &lacked);
-                let lead =
-                    mesh_endpoint.is_leading().then(|| (mesh_endpoint.export_routes(now), mesh_endpoint.silence(now)));
+                let lead = (is_of_main && mesh_endpoint.is_leading())
+                    .then(|| (mesh_endpoint.export_routes(now), mesh_endpoint.silence(now)));
                 reply.send((mesh_endpoint.lines_heard(now), lead)).ok();
             });
             let (lines, lead) = answer.await.unwrap_or_default();
             crawl.review(GOSSIP_GAP, self.late_position());
-            self.watch.set_way(lines.clone(), crawl.rate());
+            let ability = if is_of_main { self.hosted.ability() } else { 0 };
+            self.watch.set_way(lines.clone(), crawl.rate(), ability);
             let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());
             self.driver.inspect(|role, _| role.leadership().seated.set_fitness(fitness));
             self.watch.note_profile(self.node, profile.clone());
@@ -181,7 +236,7 @@ impl<R: Role> Parts<R> {
             if !lines.is_empty() {
                 peers.gossip_to_all(&Gossip::Routes(routes.to_bytes()));
             }
-            self.compare_ways(&mut comparison, &crawl, lines, silence);
+            self.compare_ways(&mut comparison, &crawl, (lines, silence), ability);
         }
     }
 
@@ -190,14 +245,19 @@ impl<R: Role> Parts<R> {
             .inspect(|role, _| role.leadership().seated.leader().filter(|it| it.is_late()).map(Machine::saved_position))
     }
 
-    fn compare_ways(&self, comparison: &mut Comparison, crawl: &Crawl, lines: Vec<Line>, silence: Duration) {
+    fn compare_ways(&self, comparison: &mut Comparison, crawl: &Crawl, way: (Vec<Line>, Duration), ability: u32) {
+        let abler = self.watch.profiles_of_others().filter(|(_, it)| it.ability > ability && !it.lines.is_empty());
+        let ((lines, silence), abler) = (way, abler.max_set_by_key(|(_, it)| it.ability));
+        let shortfall =
+            (!abler.is_empty()).then(|| (Stranding::Shortfall, abler.iter().map(|(seat, _)| *seat).collect()));
         let (followers, rates): (Vec<_>, Vec<_>) =
             self.watch.profiles_of_others().map(|(seat, it)| ((seat, it.lines), (seat, it.crawl_rate))).unzip();
         self.driver.drive(|role, now| {
             let seated = &mut role.leadership().seated;
             let is_late = seated.leader().is_some_and(|it| it.is_late() || it.report().state == State::CatchingUp);
             let stranding = comparison.review(GOSSIP_GAP, &Way { lines, silence, is_late }, &followers);
-            seated.with_member(now, |member| member.set_stranding(stranding.or_else(|| crawl.stranding(&rates))));
+            let stranding = stranding.or_else(|| crawl.stranding(&rates)).or(shortfall);
+            seated.with_member(now, |member| member.set_stranding(stranding));
         });
     }
 

@@ -16,12 +16,15 @@ use crate::admin;
 use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
+use crate::folders::rehearsal::retire_former_anchor;
 use crate::folders::room::Floor;
 use crate::folders::streams::advice_for;
 use crate::hosted::{Hosted, Open, Planned, Service, Slot};
 use crate::kafka::{Gate, Kafka};
+use crate::member::Parts;
 use crate::papers::Papers;
 use crate::site::exclusions::Exclusions;
+use crate::site::peers::Peers;
 use crate::stream::{Site, Stream};
 use crate::watch::Watch;
 
@@ -42,6 +45,8 @@ pub struct Opener {
     pub hosted: Arc<Hosted>,
     pub lock_folders: LockFolders,
     pub papers: Papers,
+    /// Those of `main`, in a group.
+    pub peers: Option<Arc<Peers>>,
     pub mesh_endpoint: Handle<MeshEndpoint>,
     pub clock: Clock,
     pub exclusions: Exclusions,
@@ -86,9 +91,11 @@ impl Opener {
         let (folders, identity) = ((self.lock_folders)(config)?, &self.hosted.identity());
         let (papers, mesh_endpoint) =
             (&self.papers.of_stream(folders.clone(), usual_folders)?, self.mesh_endpoint.clone());
-        let site =
-            Site { config, identity, papers, mesh_endpoint, port: *port, clock: self.clock, peers: None, roster: None };
         let ([disk, anchor], own, mains) = (folders, config.endpoint()?, self.site.endpoint()?);
+        let peers = self.peers.as_ref().zip(own.stream.declaration.as_ref()).map(|(it, own)| it.of_stream(own.id));
+        let roster = if peers.is_some() { config.group(&identity.charter)? } else { None };
+        roster.iter().try_for_each(|_| retire_former_anchor(config, identity, &*disk, &*anchor))?;
+        let site = Site { config, identity, papers, mesh_endpoint, port: *port, clock: self.clock, peers, roster };
         let floor =
             Floor::new((&own.data, &own.stream), (&[mains.data.clone(), anchor_path(&self.site)?], &mains.stream))?;
         let kafka_port = self.gate.listen(config)?;
@@ -105,7 +112,14 @@ impl Opener {
         let watching = watch.clone().run_for_stream(self.mesh_endpoint.clone(), kafka_threads);
         self.operators.spawn(watching.in_current_span());
         self.operators.spawn(watch.clone().follow_readers(stream.store.clone()));
-        let routes = admin::stream::routes(&stream, watch.clone(), papers.intake.clone(), front_end);
+        let routes = admin::stream::routes(&stream, watch.clone(), papers.intake.clone(), front_end.clone());
+        if let Some(peers) = site.peers.clone() {
+            let (papers, hosted, driver, watch) =
+                (papers.clone(), self.hosted.clone(), stream.driver.clone(), watch.clone());
+            let (node, mesh_endpoint, exclusions) = (config.node, site.mesh_endpoint.clone(), self.exclusions.clone());
+            Parts { node, papers, hosted, peers, driver, mesh_endpoint, exclusions, watch, front_end }
+                .join(self.operators.clone())?;
+        }
         self.hosted.admit(*slot, Open { service, watch, routes });
         Ok(())
     }

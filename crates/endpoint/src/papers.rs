@@ -13,19 +13,20 @@ use scree_net::{Handle, Identity};
 use scree_node::expiry::Expiry;
 use scree_node::reload::Aside;
 use scree_node::{Config, EndpointConfig, labels, published};
-use scree_stream::Endpoint;
 use tokio::sync::watch;
 
-use super::driver::{Driver, Role, order};
 use super::intake_switch::IntakeSwitch;
 use crate::access::{Access, Policy};
 use crate::folders::data;
+use crate::hosted::Hosted;
+use crate::known_streams::KnownStreams;
 
 #[derive(Clone)]
 pub struct Papers {
     pub access: Option<Arc<Access>>,
     pub labels: watch::Sender<Arc<Labels>>,
     pub intake: Arc<IntakeSwitch>,
+    pub known: Arc<KnownStreams>,
     charter: watch::Sender<Arc<Verified<Charter>>>,
     is_retired: watch::Sender<bool>,
     disk: Arc<dyn Disk>,
@@ -41,13 +42,10 @@ impl Papers {
         charter: Verified<Charter>,
         disk: Arc<dyn Disk>,
         anchor: Option<Arc<dyn Disk>>,
+        known: Arc<KnownStreams>,
     ) -> Result<Papers> {
         let access = Policy::of(config.endpoint()?)?.map(Access::new).map(Arc::new);
-        match anchor.as_deref() {
-            // It is noted once the folder has opened, since a lone end that cannot grow yet goes back to its last charter.
-            None => data::check_claim(&*disk, &charter)?,
-            anchor => data::claim(&*disk, anchor, &charter)?,
-        }
+        claim_at_start(&*disk, anchor.as_deref(), &charter)?;
         // A member takes its roster from just one of the copies.
         published::mend(config)?;
         let labels = watch::Sender::new(labels::load(config, &charter).into());
@@ -55,6 +53,7 @@ impl Papers {
         Ok(Papers {
             access,
             intake,
+            known,
             labels,
             charter: watch::Sender::new(charter.into()),
             is_retired: watch::Sender::new(false),
@@ -66,9 +65,10 @@ impl Papers {
 
     /// For a further stream, which shares all but its folders and its order to drain.
     pub fn of_stream(&self, [disk, anchor]: [Arc<dyn Disk>; 2], usual_folders: &[PathBuf]) -> Result<Papers> {
-        data::claim(&*disk, Some(&*anchor), &self.charter())?;
-        let (intake, usual_folders) = (IntakeSwitch::open(Some(anchor.clone()))?.into(), usual_folders.into());
-        Ok(Papers { intake, disk, anchor: Some(anchor), usual_folders, ..self.clone() })
+        let anchor = self.anchor.as_ref().map(|_| anchor);
+        claim_at_start(&*disk, anchor.as_deref(), &self.charter())?;
+        let (intake, usual_folders) = (IntakeSwitch::open(anchor.clone())?.into(), usual_folders.into());
+        Ok(Papers { intake, disk, anchor, usual_folders, ..self.clone() })
     }
 
     pub fn charter(&self) -> Arc<Verified<Charter>> {
@@ -104,10 +104,10 @@ impl Papers {
         &self,
         config: &Config,
         identity: Identity,
-        driver: &Driver<impl Role>,
+        hosted: &Hosted,
         mesh_endpoint: &Handle<MeshEndpoint>,
     ) -> Result<()> {
-        let taken = self.take_identity(config, identity, driver, mesh_endpoint);
+        let taken = self.take_identity(config, identity, hosted, mesh_endpoint);
         taken.and(self.reload_access(config.endpoint()?).context(Aside("kept its TLS files")))
     }
 
@@ -120,7 +120,7 @@ impl Papers {
         &self,
         config: &Config,
         identity: Identity,
-        driver: &Driver<impl Role>,
+        hosted: &Hosted,
         mesh_endpoint: &Handle<MeshEndpoint>,
     ) -> Result<()> {
         let charter = Arc::new(identity.charter.clone());
@@ -129,38 +129,30 @@ impl Papers {
         let is_same_member = charter.is_group(charter.node) && own_key(&charter) == own_key(&self.charter());
         let needs_restart = self.anchor.is_none() && !is_same_member;
         if is_retired || needs_restart {
-            self.set_retired(true, driver);
+            hosted.retire();
+            self.is_retired.send_replace(true);
             ensure!(is_retired, "it takes a restart to give a member another key");
             return Ok(());
         }
         self.labels.send_replace(labels::load(config, &charter).into());
         self.charter.send_replace(charter.clone());
-        // The stream first, so that it knows the key of whatever the mesh endpoint lets in.
-        driver.drive(|role, _| role.machine().reload(&charter, identity.key.clone()));
+        // The streams first, so that they know the key of whatever the mesh endpoint lets in.
+        hosted.reload(&identity);
         mesh_endpoint.reload(identity, MeshEndpoint::reload);
-        self.set_retired(false, driver);
+        self.is_retired.send_replace(false);
         if self.anchor.is_none() {
-            take_roster(config, &charter, driver)?;
+            hosted.take_roster(config.group(&charter)?.context("the charter names no group")?)?;
         } else if charter.is_group(charter.node) {
             tracing::warn!("this endpoint goes on alone, and joins its group at its next start");
         }
         data::claim(&*self.disk, self.anchor.as_deref(), &charter).context(Aside("cannot note its charter"))
     }
-
-    fn set_retired(&self, is_retired: bool, driver: &Driver<impl Role>) {
-        driver.drive(|role, _| role.leadership().is_retired = is_retired);
-        self.is_retired.send_replace(is_retired);
-    }
 }
 
-/// A group that is to grow keeps its members until they restart, which is a failure only if one has lost its key.
-fn take_roster(config: &Config, charter: &Verified<Charter>, driver: &Driver<impl Role>) -> Result<()> {
-    let roster = config.group(charter)?.context("the charter names no group")?;
-    if let Err(error) = order(driver, |member| member.handle_roster(roster))? {
-        let counts = |key| charter.accepted_of_end(charter.node).any(|it| it.unverified().keys.signing == key);
-        let words = format!("the group keeps its members: {error}");
-        ensure!(order(driver, |member| member.roster().seats.iter().all(|holder| counts(holder.key)))?, words);
-        tracing::warn!("{words}");
+fn claim_at_start(disk: &dyn Disk, anchor: Option<&dyn Disk>, charter: &Verified<Charter>) -> Result<()> {
+    match anchor {
+        // It is noted once the folder has opened, since a lone end that cannot grow yet goes back to its last charter.
+        None => data::check_claim(disk, charter),
+        anchor => data::claim(disk, anchor, charter),
     }
-    Ok(())
 }

@@ -63,7 +63,9 @@ impl<R: Role> Stream<R> {
         let lasting_disk = if site.roster.is_none() { anchor } else { disk };
         site.papers.note_again();
         flush::start(endpoint.data.clone(), store.log().clone())?;
-        let role = R::new(Leadership::new(config.node, seated, site.peers.clone()), &endpoint.stream);
+        let mut leadership = Leadership::new(config.node, seated, site.peers.clone());
+        leadership.is_aside = site.roster.is_some() && endpoint.stream.declaration.is_some();
+        let role = R::new(leadership, &endpoint.stream);
         let driver = Driver::start(role, &store, (site.mesh_endpoint.clone(), site.port), site.clock)?;
         if let Some((anchor, driver)) = upgraded_anchor.zip(Some(driver.clone())) {
             let epoch = move || driver.inspect(|role, _| role.leadership().seated.first_recovery_epoch());

@@ -1,5 +1,6 @@
 //! Accepts the other members' connections, and reads their frames.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufReader, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,10 +13,14 @@ use scree_base::PublicKey;
 use scree_group::FRAME_BYTES_MAX;
 use scree_net::Tls;
 
-use crate::{Arrival, Channel, GREETING, PATIENCE};
+use crate::{Arrival, Channel, GREETING, LogId, PATIENCE};
 
-/// One more closes the oldest. So callers that say nothing cannot keep a member out.
-const HANDSHAKES_MAX: usize = 32;
+/// One more closes the oldest. So callers that say nothing cannot keep a member out. Four peers with eight logs
+/// make 96 calls at once.
+const HANDSHAKES_MAX: usize = 128;
+/// A call for a log that is not open waits so many times for it, or the caller would make handshakes without pause.
+const OPENING_CHECKS: u32 = 50;
+const OPENING_CHECK_GAP: Duration = Duration::from_millis(20);
 /// After an error, such as too many open files.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(10);
 /// TLS asks for 4 KiB at a time, which would take dozens of system calls for one append.
@@ -26,7 +31,7 @@ const PART_GAP: Duration = Duration::from_millis(250);
 /// One record of TLS.
 const PART_BYTES: usize = 16 << 10;
 
-type Deliver = Box<dyn Fn(Arrival) + Send + Sync>;
+type Deliver = Arc<dyn Fn(Arrival) + Send + Sync>;
 
 pub struct Listener {
     shared: Arc<Shared>,
@@ -38,44 +43,55 @@ struct Shared {
     has_met_other_version: AtomicBool,
     socket: TcpListener,
     tls: Arc<Tls>,
-    deliver: Deliver,
     table: Mutex<Table>,
 }
 
 #[derive(Default)]
 struct Table {
-    keys: Vec<PublicKey>,
-    /// Oldest first. Each key has at most one for each channel.
+    logs: BTreeMap<LogId, Log>,
+    /// Oldest first. Each key has at most one for each log and channel.
     callers: Vec<Caller>,
     is_closed: bool,
+}
+
+struct Log {
+    keys: Vec<PublicKey>,
+    deliver: Deliver,
 }
 
 /// Dropping it ends its thread.
 struct Caller {
     socket: Arc<TcpStream>,
-    identity: Option<(PublicKey, Channel)>,
+    identity: Option<(PublicKey, LogId, Channel)>,
 }
 
 struct Wire<'a>(BufReader<&'a TcpStream>);
 
 impl Listener {
-    pub fn start(socket: TcpListener, tls: Arc<Tls>, deliver: Deliver) -> io::Result<Listener> {
-        let shared = Arc::new(Shared {
-            has_met_other_version: AtomicBool::new(false),
-            socket,
-            tls,
-            deliver,
-            table: Mutex::default(),
-        });
+    pub fn start(socket: TcpListener, tls: Arc<Tls>) -> io::Result<Listener> {
+        let shared =
+            Arc::new(Shared { has_met_other_version: AtomicBool::new(false), socket, tls, table: Mutex::default() });
         let accepting = shared.clone();
         let thread = thread::Builder::new().name("group-listen".into()).spawn(move || accepting.accept_all())?;
         Ok(Listener { shared, thread: Some(thread) })
     }
 
-    pub fn admit_only(&self, keys: Vec<PublicKey>) {
+    pub fn open(&self, log: LogId, deliver: Deliver) {
+        let earlier = self.shared.table().logs.insert(log, Log { keys: Vec::new(), deliver });
+        assert!(earlier.is_none(), "a log has one transport");
+    }
+
+    pub fn admit_only(&self, log: LogId, keys: Vec<PublicKey>) {
         let mut table = self.shared.table();
-        table.callers.retain(|caller| caller.identity.is_none_or(|(key, _)| keys.contains(&key)));
-        table.keys = keys;
+        table.callers.retain(|caller| caller.identity.is_none_or(|(key, its, _)| its != log || keys.contains(&key)));
+        table.logs.entry(log).and_modify(|log| log.keys = keys);
+    }
+
+    pub fn close(&self, log: LogId) {
+        self.admit_only(log, Vec::new());
+        let closed = self.shared.table().logs.remove(&log);
+        // Outside the lock, since `deliver` may own anything.
+        drop(closed);
     }
 }
 
@@ -100,12 +116,18 @@ impl Table {
     }
 
     /// `None` if the connection was closed, or its key retired, during the handshake.
-    fn identify(&mut self, socket: &Arc<TcpStream>, key: PublicKey, channel: Channel) -> Option<()> {
-        let mut caller = self.remove(socket).filter(|_| self.keys.contains(&key))?;
-        caller.identity = Some((key, channel));
+    fn identify(&mut self, socket: &Arc<TcpStream>, key: PublicKey, log: LogId, channel: Channel) -> Option<Deliver> {
+        let mut caller = self.remove(socket)?;
+        let deliver = self.logs.get(&log).filter(|log| log.keys.contains(&key))?.deliver.clone();
+        caller.identity = Some((key, log, channel));
         self.callers.retain(|earlier| earlier.identity != caller.identity);
         self.callers.push(caller);
-        Some(())
+        Some(deliver)
+    }
+
+    fn awaits_log(&self, socket: &Arc<TcpStream>, log: LogId) -> bool {
+        self.logs.get(&log).is_none_or(|log| log.keys.is_empty())
+            && self.callers.iter().any(|caller| Arc::ptr_eq(&caller.socket, socket))
     }
 }
 
@@ -135,8 +157,9 @@ impl Shared {
             let outcome = self.read_all(&socket);
             tracing::debug!(?outcome, %address, "a connection to the members' port has ended");
             let identity = self.table().remove(&socket).and_then(|caller| caller.identity);
-            if let Some((key, Channel::Live)) = identity {
-                (self.deliver)(Arrival::Hangup(key));
+            if let Some((key, log, Channel::Live)) = identity {
+                let deliver = self.table().logs.get(&log).map(|log| log.deliver.clone());
+                deliver.iter().for_each(|deliver| deliver(Arrival::Hangup(key)));
             }
         };
         thread::Builder::new().name("group-in".into()).spawn(serve).map(drop)
@@ -145,20 +168,26 @@ impl Shared {
     fn read_all(&self, socket: &Arc<TcpStream>) -> io::Result<()> {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(PATIENCE))?;
-        let config = self.tls.server_config(&self.table().keys).map(Arc::new);
+        let keys: Vec<_> = self.table().logs.values().flat_map(|log| log.keys.clone()).collect();
+        let config = self.tls.server_config(&keys).map(Arc::new);
         let mut connection = config.and_then(ServerConnection::new).map_err(io::Error::other)?;
         let mut wire = Wire(BufReader::with_capacity(READ_BYTES, socket));
         let mut stream = Stream::new(&mut connection, &mut wire);
-        let Ok((GREETING, channel)) = scree_base::decode(&read_array::<{ GREETING.len() + 1 }>(&mut stream)?) else {
+        if read_array(&mut stream)? != GREETING {
             if !self.has_met_other_version.swap(true, Ordering::Relaxed) {
                 tracing::warn!("a member speaks another version; it takes part once both run the same release");
             }
             return Err(io::Error::other("it speaks another protocol or version"));
-        };
+        }
+        let log = read_array(&mut stream)?;
+        let channel = scree_base::decode(&read_array::<1>(&mut stream)?).map_err(io::Error::other)?;
         // A raw public key ends with the key itself.
         let key = stream.conn.peer_certificates().and_then(|chain| chain.first()?.last_chunk().copied());
         let key = PublicKey(key.ok_or(ErrorKind::PermissionDenied)?);
-        self.table().identify(socket, key, channel).ok_or(ErrorKind::PermissionDenied)?;
+        for _ in (0..OPENING_CHECKS).take_while(|_| self.table().awaits_log(socket, log)) {
+            thread::sleep(OPENING_CHECK_GAP);
+        }
+        let deliver = self.table().identify(socket, key, log, channel).ok_or(ErrorKind::PermissionDenied)?;
         socket.set_read_timeout(None)?;
         loop {
             let length = u32::from_le_bytes(read_array(&mut stream)?) as usize;
@@ -168,7 +197,7 @@ impl Shared {
             let (mut frame, mut told_at) = (Vec::with_capacity(length), Instant::now());
             while frame.len() < length {
                 if channel == Channel::Bulk && told_at.elapsed() >= PART_GAP {
-                    (self.deliver)(Arrival::Part(key));
+                    deliver(Arrival::Part(key));
                     told_at = Instant::now();
                 }
                 let part = PART_BYTES.min(length - frame.len());
@@ -177,7 +206,7 @@ impl Shared {
                 }
             }
             let arrival = if channel == Channel::Gossip { Arrival::Gossip } else { Arrival::Frame };
-            (self.deliver)(arrival(key, frame.into()));
+            deliver(arrival(key, frame.into()));
         }
     }
 }

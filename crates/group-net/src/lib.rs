@@ -3,7 +3,8 @@
 //! A member dials each other once for each channel, and only writes to what it has dialled. So no heartbeat waits
 //! behind a snapshot. Each connection has a thread, which keeps encryption off the member's own.
 //!
-//! After the handshake come [`GREETING`] and the channel, and then frames, each behind its length as a `u32`.
+//! Each of a member's logs has a [`Transport`] and connections of its own, behind one [`Hub`]. After the handshake come
+//! [`GREETING`], the log's id and the channel, and then frames, each behind its length as a `u32`.
 #![forbid(unsafe_code)]
 
 mod inbound;
@@ -28,12 +29,22 @@ pub const GREETING: [u8; 13] = *b"scree 3 group";
 /// A connection that makes no progress for this long is dialled anew, since TCP's own retries grow to minutes.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// Dropping it closes all connections.
-pub struct Transport {
+/// A frame reaches only the transport that has its author's id.
+pub type LogId = [u8; 16];
+
+/// The port on which a member hears the others. It is open while this or one of its transports lasts.
+#[derive(Clone)]
+pub struct Hub {
     key: PublicKey,
     address: SocketAddr,
     tls: Arc<Tls>,
-    listener: Listener,
+    listener: Arc<Listener>,
+}
+
+/// Dropping it closes all its connections.
+pub struct Transport {
+    hub: Hub,
+    log: LogId,
     links: Vec<(Holder, [Link; 3])>,
 }
 
@@ -57,28 +68,42 @@ pub enum Arrival {
     Gossip(PublicKey, Bytes),
 }
 
+impl Hub {
+    pub fn listen(key: &SecretKey, socket: TcpListener) -> io::Result<Hub> {
+        let (tls, address) = (Arc::new(Tls::new(key)), socket.local_addr()?);
+        let listener = Listener::start(socket, tls.clone())?.into();
+        Ok(Hub { key: key.public().signing, address, tls, listener })
+    }
+}
+
+impl Drop for Transport {
+    fn drop(&mut self) {
+        self.hub.listener.close(self.log);
+    }
+}
+
 impl Transport {
     /// `deliver` runs on the connections' threads. While it blocks, nothing more is read from that connection.
     pub fn start(
-        key: &SecretKey,
+        hub: &Hub,
+        log: LogId,
         roster: &Roster,
-        socket: TcpListener,
         deliver: impl Fn(Arrival) + Send + Sync + 'static,
     ) -> io::Result<Transport> {
-        let (tls, address) = (Arc::new(Tls::new(key)), socket.local_addr()?);
-        let listener = Listener::start(socket, tls.clone(), Box::new(deliver))?;
-        let mut transport = Transport { key: key.public().signing, address, tls, listener, links: Vec::new() };
+        hub.listener.open(log, Arc::new(deliver));
+        let mut transport = Transport { hub: hub.clone(), log, links: Vec::new() };
         transport.set_roster(roster).map(|()| transport)
     }
 
     /// Cuts off the keys that it lacks, and dials its new ones. Other connections stay.
     pub fn set_roster(&mut self, roster: &Roster) -> io::Result<()> {
-        let peers = roster.seats.iter().filter(|holder| holder.key != self.key);
-        self.listener.admit_only(peers.clone().map(|peer| peer.key).collect());
+        let Hub { key, address, tls, listener } = &self.hub;
+        let peers = roster.seats.iter().filter(|holder| holder.key != *key);
+        listener.admit_only(self.log, peers.clone().map(|peer| peer.key).collect());
         self.links.retain(|(peer, _)| roster.seats.contains(peer));
         for &peer in peers {
             if self.links.iter().all(|(linked, _)| *linked != peer) {
-                let link = |channel| Link::start(self.tls.clone(), self.address, peer, channel);
+                let link = |channel| Link::start(tls.clone(), *address, peer, self.log, channel);
                 self.links.push((peer, [link(Channel::Live)?, link(Channel::Bulk)?, link(Channel::Gossip)?]));
             }
         }

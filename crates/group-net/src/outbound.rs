@@ -16,7 +16,7 @@ use scree_base::Rope;
 use scree_group::Holder;
 use scree_net::{BlackHoles, Tls, call, progress};
 
-use crate::{Channel, GREETING, PATIENCE};
+use crate::{Channel, GREETING, LogId, PATIENCE};
 
 /// As much as a follower takes before it has synced. Frames beyond either bound are dropped.
 const QUEUE_BYTES_MAX: usize = 64 << 20;
@@ -39,6 +39,7 @@ struct Writer {
     tls: Arc<Tls>,
     own: SocketAddr,
     peer: Holder,
+    log: LogId,
     channel: Channel,
     frames: Receiver<Rope>,
     queued_bytes: Arc<AtomicUsize>,
@@ -49,7 +50,7 @@ struct Writer {
 }
 
 impl Link {
-    pub fn start(tls: Arc<Tls>, own: SocketAddr, peer: Holder, channel: Channel) -> io::Result<Link> {
+    pub fn start(tls: Arc<Tls>, own: SocketAddr, peer: Holder, log: LogId, channel: Channel) -> io::Result<Link> {
         let (sender, frames) =
             mpsc::sync_channel(if channel == Channel::Bulk { BULK_FRAMES_MAX } else { QUEUE_FRAMES_MAX });
         let link = Link { frames: sender, queued_bytes: Arc::default() };
@@ -57,6 +58,7 @@ impl Link {
             tls,
             own,
             peer,
+            log,
             channel,
             frames,
             queued_bytes: link.queued_bytes.clone(),
@@ -115,7 +117,7 @@ impl Writer {
         if connection.is_handshaking() {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        write(&mut connection, socket, [&scree_base::encode(&(GREETING, self.channel))[..]].into_iter())?;
+        write(&mut connection, socket, [&scree_base::encode(&(GREETING, self.log, self.channel))[..]].into_iter())?;
         while !self.is_dropped {
             if let Some(frame) = self.take(DIAL_PERIOD) {
                 let length = (frame.len() as u32).to_le_bytes();

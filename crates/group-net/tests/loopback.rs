@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::{Lane, NodeId, PublicKey, Rope, SecretKey};
 use scree_group::{Holder, Roster, Transmit};
-use scree_group_net::{Arrival, Transport};
+use scree_group_net::{Arrival, Hub, Transport};
 
 const LONG: Duration = Duration::from_secs(30);
 
@@ -29,15 +29,19 @@ fn listen(roster: &mut Roster, number: u8) -> TcpListener {
     socket
 }
 
-/// Frames of over 1 MiB are never taken, as if the member hung.
 fn start(number: u8, roster: &Roster, socket: TcpListener) -> Node {
+    open(number, &Hub::listen(&secret(number), socket).unwrap(), 0, roster)
+}
+
+/// Frames of over 1 MiB are never taken, as if the member hung.
+fn open(number: u8, hub: &Hub, log: u8, roster: &Roster) -> Node {
     let (sender, arrivals) = mpsc::channel();
     let deliver = move |arrival| match arrival {
         Arrival::Frame(_, frame) if frame.len() > 1 << 20 => std::thread::sleep(LONG),
         Arrival::Part(_) => {}
         arrival => drop(sender.send(arrival)),
     };
-    let transport = Transport::start(&secret(number), roster, socket, deliver).unwrap();
+    let transport = Transport::start(hub, [log; 16], roster, deliver).unwrap();
     Node { key: secret(number).public().signing, transport, arrivals }
 }
 
@@ -88,6 +92,23 @@ fn a_blocked_lane_holds_up_no_other_and_keeps_a_bounded_queue() {
 }
 
 #[test]
+fn a_frame_reaches_only_its_own_log_which_may_open_late_and_waits_for_no_other() {
+    let mut roster = Roster { end: NodeId::SENDER, serial: 1, seats: Vec::new() };
+    let hubs = [0, 1].map(|number| Hub::listen(&secret(number), listen(&mut roster, number)).unwrap());
+    let [first, second] = [1, 2].map(|log| open(0, &hubs[0], log, &roster));
+    let far_first = open(1, &hubs[1], 1, &roster);
+    assert!(first.reaches(&far_first, Lane::Bulk, LONG));
+    assert!(!second.reaches(&far_first, Lane::Bulk, Duration::from_millis(300)));
+
+    first.send(&far_first, Lane::Bulk, Bytes::from(vec![0; 2 << 20]));
+    let far_second = open(1, &hubs[1], 2, &roster);
+    assert!([Lane::Live, Lane::Bulk].into_iter().all(|lane| second.reaches(&far_second, lane, LONG / 2)));
+    drop(second);
+    assert_eq!(far_second.next(), Arrival::Hangup(first.key));
+    assert!(first.reaches(&far_first, Lane::Live, LONG));
+}
+
+#[test]
 fn a_member_that_ends_is_reported_and_is_dialled_again() {
     let (roster, one, other) = pair();
     let key = one.key;
@@ -121,7 +142,7 @@ fn nothing_is_sent_to_another_key_at_a_members_address() {
 #[test]
 fn callers_that_say_nothing_are_closed_and_keep_no_member_out() {
     let (mut roster, mut one, _other) = pair();
-    let idle: Vec<_> = (0..100).map(|_| TcpStream::connect(roster.seats[0].address).unwrap()).collect();
+    let idle: Vec<_> = (0..200).map(|_| TcpStream::connect(roster.seats[0].address).unwrap()).collect();
     let socket = listen(&mut roster, 2);
     one.transport.set_roster(&roster).unwrap();
     assert!(start(2, &roster, socket).reaches(&one, Lane::Live, LONG));

@@ -40,6 +40,8 @@ pub const PATIENCE_DISK: Patience = Patience { min: 100, max: 3200 };
 pub const PATIENCE_SILENCE: Patience = Patience { min: 100, max: 6400 };
 /// The same for a trickle. It has no real bound, or corrupt neighbours could cut short every leader's warm-up.
 pub const PATIENCE_TRICKLE: Patience = Patience { min: 1000, max: 1 << 32 };
+/// The same for a stream that it cannot serve. With no real bound, that gives way to silence if no member is free of both.
+pub const PATIENCE_SHORTFALL: Patience = Patience { min: 100, max: 1 << 32 };
 /// After so many times its present length without a use, a patience is short again.
 pub const PATIENCE_MEMORY: u64 = 64;
 /// Between two markers on a lane that echoes none.

@@ -79,7 +79,6 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
 
 fn draw_declarations(plan: &Plan) -> Result<Vec<Declaration>> {
     ensure!(plan.streams.len() < STREAMS_MAX, "a mesh has at most {STREAMS_MAX} streams, main included");
-    ensure!(plan.streams.is_empty() || plan.peer_addresses.is_empty(), "`streams` cannot be used with groups yet");
     plan.streams.iter().map(|(name, it)| Ok(Declaration::draw(name, it.from, &mut rand::rng())?)).collect()
 }
 

@@ -238,6 +238,8 @@ pub struct Inquiry {
 pub enum Condition {
     /// Each is whole, synced and current.
     Sound,
+    /// Of this stream. But its members differ in which others they know of.
+    OtherStreams,
     #[default]
     Unconfirmed,
     /// This end, or the other as this one sees it, is yet to be backfilled.

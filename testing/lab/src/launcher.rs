@@ -110,7 +110,8 @@ impl Mesh {
         let plan = scree::Plan { mesh, labels, streams, ..plan };
         scree::init(&dir, &plan)?;
         write_topology(&dir, topology, members)?;
-        let kafka = has_kafka.then(|| kafka::configure(&dir, members, || ports.reserve())).transpose()?;
+        let kafka =
+            has_kafka.then(|| kafka::configure(&dir, members, plan.streams.keys(), || ports.reserve())).transpose()?;
 
         let mut family = Family::start(program, &dir)?;
         let apis = |end| Vec::from_iter(members.of(end).map(|member| plan.apis[&member]));

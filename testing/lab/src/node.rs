@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use scree_attack::Gang;
 use scree_base::NodeId;
-use scree_endpoint::{anchor_path, lock_anchor};
+use scree_endpoint::{anchor_path, lock_anchor, lock_members_anchor};
 use scree_faults::Lines;
 use scree_log::{Disk, Folder};
 use scree_net::{Dual, EventLoop, Identity, Network, Tcp, TransportKind, Udp};
@@ -84,7 +84,7 @@ fn serve(
     courier: Courier,
     board: Arc<Board>,
 ) -> Result<()> {
-    let Some(endpoint) = &config.endpoint else {
+    if config.endpoint.is_none() {
         let gang = Gang::new(Arc::new(Memory::open(&args.gang)?));
         let relay = Puppet::new(&identity, args.dir.clone(), board.clone(), gang);
         let mesh = EventLoop::new(relay, network, identity.clone());
@@ -95,24 +95,27 @@ fn serve(
         })?;
         board.add(Gauge::Starts, 1);
         return Ok(mesh.run(|_, _| {})?);
-    };
+    }
     let (gauges, slowing) = (board.clone(), board.clone());
     let volatile = move |folder, path: &Path| -> Result<Arc<dyn Disk>> {
         Ok(Arc::new(VolatileDisk::new(folder, Undo::beside(path))?.slowed_by(slowing.clone())))
     };
     let on_ready = || gauges.add(Gauge::Starts, 1);
-    if identity.charter.is_group(args.node) {
-        let disk = volatile(Folder::lock(&endpoint.data)?, &endpoint.data)?;
-        let is_isolated = move || board.get(Gauge::Isolated) != 0;
-        return scree_endpoint::run_member(config, identity, network, courier, disk, is_isolated, on_ready);
-    }
+    let is_member = identity.charter.is_group(args.node);
     let lock_folders = move |config: &Config| {
         let data = &config.endpoint()?.data;
         let disk = volatile(Folder::lock(data)?, data)?;
-        let anchor = volatile(lock_anchor(config, &disk)?, &anchor_path(config)?)?;
+        let anchor = match is_member {
+            true => lock_members_anchor(config, &disk)?,
+            false => volatile(lock_anchor(config, &disk)?, &anchor_path(config)?)?,
+        };
         Ok([disk, anchor])
     };
     let folders = (lock_folders(config)?, Arc::new(lock_folders) as _);
+    if is_member {
+        let is_isolated = move || board.get(Gauge::Isolated) != 0;
+        return scree_endpoint::run_member(config, identity, network, courier, folders, is_isolated, on_ready);
+    }
     scree_endpoint::run_endpoint(config, identity, network, courier, folders, on_ready)
 }
 

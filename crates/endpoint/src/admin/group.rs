@@ -14,16 +14,30 @@ use scree_stream::{Seated, StopId};
 
 use super::Failure;
 use crate::driver::{Driver, Role};
+use crate::hosted::Hosted;
 use crate::member;
 use crate::watch::Watch;
 
 const NO_LEADER: &str = "this endpoint leads no group";
 
-pub fn routes<R: Role, S>(driver: Arc<Driver<R>>, watch: Arc<Watch<R>>) -> Router<S> {
-    let overrule_shown = async move |driver: State<Arc<Driver<R>>>| overrule(&driver, watch.shown_stop.last());
+type Site<R> = State<(Arc<Driver<R>>, Arc<Hosted>)>;
+
+/// Those for the site as a whole. The driver is `main`'s.
+pub fn site_routes<R: Role, S>(driver: Arc<Driver<R>>, hosted: Arc<Hosted>) -> Router<S> {
+    let excuse = async |State((_, hosted)): Site<R>, Path(name): Path<NodeId>| excused(name, hosted.excuse(name));
     Router::new()
         .route("/group/handover", post(hand_over))
         .route("/group/handover/{name}", post(hand_over))
+        .route("/group/excuse/{name}", post(excuse))
+        .route_layer(map_request(refuse_browsers))
+        .with_state((driver, hosted))
+}
+
+/// Those for one stream.
+pub fn routes<R: Role, S>(driver: Arc<Driver<R>>, watch: Arc<Watch<R>>) -> Router<S> {
+    let overrule_shown = async move |driver: State<Arc<Driver<R>>>| overrule(&driver, watch.shown_stop.last());
+    let excuse = async |it: State<Arc<Driver<R>>>, Path(name): Path<NodeId>| excused(name, member::excuse(&it, name));
+    Router::new()
         .route("/group/excuse/{name}", post(excuse))
         .route("/group/overrule", post(overrule_shown))
         .route("/group/overrule/{stop}", post(overrule_stop))
@@ -32,14 +46,13 @@ pub fn routes<R: Role, S>(driver: Arc<Driver<R>>, watch: Arc<Watch<R>>) -> Route
         .with_state(driver)
 }
 
-async fn hand_over<R: Role>(driver: State<Arc<Driver<R>>>, to: Option<Path<NodeId>>) -> Result<String, Failure> {
-    let leader = member::hand_over(&driver, to.map(|to| to.0)).await.map_err(conflict)?;
+async fn hand_over<R: Role>(State((driver, hosted)): Site<R>, to: Option<Path<NodeId>>) -> Result<String, Failure> {
+    let leader = member::hand_over(&driver, &hosted, to.map(|to| to.0)).await.map_err(conflict)?;
     Ok(format!("{leader} leads\n"))
 }
 
-async fn excuse<R: Role>(driver: State<Arc<Driver<R>>>, Path(name): Path<NodeId>) -> Result<String, Failure> {
-    member::excuse(&driver, name).map_err(conflict)?;
-    Ok(format!("{name} is excused\n"))
+fn excused(name: NodeId, outcome: anyhow::Result<()>) -> Result<String, Failure> {
+    outcome.map(|()| format!("{name} is excused\n")).map_err(conflict)
 }
 
 fn overrule<R: Role>(driver: &Driver<R>, named: Option<StopId>) -> Result<String, Failure> {

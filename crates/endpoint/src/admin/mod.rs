@@ -65,7 +65,7 @@ PUT /salvage                                              what `scree salvage` s
 PUT /scan/FIRST/LAST                                      what `scree scan` sends
 PUT /vouch/FIRST/LAST                                     what `scree vouch` sends
 
-/streams/NAME/status, /history, /intake/..., /salvage, /scan/... and /vouch/... are those of one stream
+/streams/NAME/status, /history, /intake/..., /group/excuse/..., /group/overrule, /salvage, /scan/... and /vouch/... are those of one stream
 ";
 
 pub struct Admin<R> {
@@ -129,7 +129,7 @@ impl<R: Role> Admin<R> {
             .route("/labels", get(Self::labels))
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
-            .merge(group::routes(self.driver.clone(), self.watch.clone()))
+            .merge(group::site_routes(self.driver.clone(), self.hosted.clone()))
             .with_state(Arc::new(self));
         let routes = routes.merge(streams).fallback_service(mains.fallback(not_found));
         pace::limit(routes.merge(membership::routes(publisher))).route("/leaderz", leads)

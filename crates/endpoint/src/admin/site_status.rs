@@ -2,16 +2,14 @@
 //! neither site knows of any other.
 
 use futures_util::future::join_all;
-use itertools::Itertools;
 
 use crate::hosted::{Hosted, Slot};
-use crate::watch::{Families, Finding, Health, Look, Status, StreamSummary, Summary, critical, warning};
+use crate::known_streams::{DIFFER, LEFT_OUT};
+use crate::watch::{Families, Finding, Health, Look, Status, StreamSummary, Summary, critical};
 
 /// The reasons which say that some stream is beyond what the status sees.
 pub const STREAM_FINDINGS: [&str; 3] = [NOT_OPEN, LEFT_OUT, DIFFER];
 const NOT_OPEN: &str = "stream_not_open";
-const LEFT_OUT: &str = "stream_left_out";
-const DIFFER: &str = "streams_differ";
 /// Every stream's watch finds these alike, if in other words.
 const OF_THE_MESH: [&str; 3] = ["no_path", "no_neighbours", "not_understood"];
 
@@ -28,10 +26,11 @@ pub async fn site_status(hosted: &Hosted, look: Look) -> Status {
             Err::<_, crate::call_error::CallError>(error) => {
                 site.summary.insert(critical(NOT_OPEN, format!("Replace no disk, since {error}.")));
                 site.summary.streams.insert(name.clone(), StreamSummary::not_open());
+                site.summary.group.iter_mut().for_each(|group| group.include(None));
             }
         }
     }
-    left_out(hosted).into_iter().chain(difference(hosted)).for_each(|finding| site.summary.insert(finding));
+    hosted.known.findings().for_each(|finding| site.summary.insert(finding));
     site
 }
 
@@ -55,26 +54,23 @@ fn add_stream(site: &mut Summary, mains: &[Finding], name: &str, status: Status)
     let is_of_site = |it: &Finding| is_of_mesh(it) || ["fallback", "expiring", "retired"].contains(&it.reason.as_str());
     let is_said =
         |it: &Finding| mains.iter().any(|said| said.reason == it.reason || is_of_mesh(said) && is_of_mesh(it));
-    for finding in status.summary.findings.iter().filter(|it| !(is_of_site(it) && is_said(it))) {
+    let is_repeat = |it: &Finding| it.reason.starts_with("member_") && mains.iter().any(|said| said.words == it.words);
+    let news = status.summary.findings.iter().filter(|it| !(is_of_site(it) && is_said(it) || is_repeat(it)));
+    for finding in news {
         let words = format!("In the stream {name}: {}", finding.words);
         site.insert(Finding { words, ..finding.clone() });
     }
+    led_elsewhere(site, name, &status.summary).into_iter().for_each(|finding| site.insert(finding));
+    site.group.iter_mut().for_each(|group| group.include(status.summary.group.as_ref()));
     site.streams.insert(name.to_owned(), status.into());
 }
 
-fn left_out(hosted: &Hosted) -> Option<Finding> {
-    let names = Some(hosted.left_out().iter().join(", ")).filter(|names| !names.is_empty())?;
-    let remedy = "Put each back under [endpoint.streams] and restart, or see \"Removing a stream\" in docs/streams.md.";
-    Some(warning(
-        LEFT_OUT,
-        format!("The config leaves out streams that this site has had: {names}. Replace no disk. {remedy}"),
-    ))
-}
-
-/// If the sites know equally many, and each of this one's is well, then they know the same.
-fn difference(hosted: &Hosted) -> Option<Finding> {
-    let (own, far) = (hosted.known_streams(), hosted.far_streams()?);
-    let found = format!("The sites differ in their streams: this one knows of {own}, and the other of {far}.");
-    let remedy = "Replace no disk. Give both the same [endpoint.streams], and restart the one that you change.";
-    (own != far).then(|| warning(DIFFER, format!("{found} {remedy}")))
+/// Only the site's leader says so, since the others see any change of leaders in either order.
+fn led_elsewhere(site: &Summary, name: &str, stream: &Summary) -> Option<Finding> {
+    let leader = stream.group.as_ref()?.leader.filter(|&leader| leader != site.node)?;
+    let words = format!(
+        "The stream {name} is not served, since {leader} leads it and this member has yet to take it over. If that \
+         lasts, mend this member's copy, or pass the site on with `scree group handover --to {leader}`."
+    );
+    (site.group.as_ref()?.leader == Some(site.node)).then(|| critical("stream_led_elsewhere", words))
 }

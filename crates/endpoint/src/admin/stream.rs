@@ -11,12 +11,13 @@ use scree_kafka::FrontEnd;
 use tonic::codegen::Service;
 
 use super::salvage::Entrance;
-use super::{files, intake, offsets};
+use super::site_status::STREAM_FINDINGS;
+use super::{files, group, intake, offsets};
 use crate::driver::Role;
 use crate::hosted::Hosted;
 use crate::intake_switch::IntakeSwitch;
 use crate::stream::Stream;
-use crate::watch::{Look, Watch, Watched};
+use crate::watch::{Health, Look, Status, Summary, Watch, Watched};
 
 pub fn routes<R: Role>(
     Stream { driver, store, .. }: &Stream<R>,
@@ -27,8 +28,8 @@ pub fn routes<R: Role>(
     let groups = kafka.as_ref().and_then(|it| it.coordinator().cloned());
     let salvage = Entrance { driver: driver.clone(), store: store.clone(), intake: switch.clone(), kafka };
     let (asked, ordered) = (watch.clone(), driver.clone());
-    let routes = Router::new()
-        .route("/status", get(async move |query| Json(asked.look(look_of(query)).await)))
+    let routes = group::routes(driver.clone(), watch.clone())
+        .route("/status", get(async move |query| Json(of_stream_alone(asked.look(look_of(query)).await))))
         .route("/history", get(async move || Json(watch.history())))
         .merge(files::routes(store.clone(), driver.clone()))
         .merge(offsets::routes(groups))
@@ -52,6 +53,14 @@ pub(super) fn of_site(hosted: &Arc<Hosted>) -> Router {
         .slots()
         .iter()
         .fold(Router::new(), |routes, it| routes.nest_service(&format!("/streams/{}", it.name), pass_on(&it.name)))
+}
+
+/// `main` carries the site's word on which streams there are.
+fn of_stream_alone(mut status: Status) -> Status {
+    let Summary { findings, health, .. } = &mut status.summary;
+    findings.retain(|it| !STREAM_FINDINGS.contains(&it.reason.as_str()));
+    *health = findings.first().map_or(Health::Ok, |it| it.health);
+    status
 }
 
 pub(super) fn look_of(RawQuery(query): RawQuery) -> Look {

@@ -43,6 +43,13 @@ pub fn lock_folders(config: &Config) -> Result<[Arc<dyn Disk>; 2]> {
     Ok([data, Arc::new(anchor)])
 }
 
+/// The same for a member of a group.
+pub fn lock_members_folders(config: &Config) -> Result<[Arc<dyn Disk>; 2]> {
+    let data = lock_data(&config.endpoint()?.data)?;
+    let anchor = lock_members_anchor(config, &data)?;
+    Ok([data, anchor])
+}
+
 /// Opens a data folder for this process alone, unless it is a later version's.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
     let folder = Folder::lock(path).context("cannot use the data folder")?.admitting(admit_if_empty);

@@ -11,7 +11,7 @@ use scree_node::{Config, folder, key_file, key_notes};
 use scree_stream::{Machine, OpenError, Receiver, Role, Seated, Sender, is_lone_anchor, retire_if_left_over};
 
 use super::data::{anchor_path, is_earlier};
-use super::streams::cannot_open;
+use super::streams::{cannot_open, stream_config};
 use crate::folders::OpenLone;
 
 /// The endpoint must not be running. It takes the time and the memory of a start.
@@ -21,13 +21,16 @@ pub fn rehearse_start(config: &Config, identity: &Identity) -> Result<()> {
 }
 
 /// Whether the next start is a member's. A lone end whose growth is published goes on alone while that would give up
-/// what only its anchor holds.
+/// what only the anchor of one of its streams holds.
 pub fn starts_as_member(config: &Config, identity: &Identity) -> bool {
     let is_growing = || anchor_path(config).and_then(|it| folder::list(&it)).is_ok_and(|files| is_lone_anchor(&files));
+    let must_wait = |own: &Config| open_end(own, identity).is_err_and(|it| is_too_early(&it));
+    let names = config.endpoint.iter().flat_map(|endpoint| endpoint.streams.keys());
+    let mut further = names.filter_map(|name| stream_config(config, name).ok());
     identity.charter.is_group(config.node)
         && !(config.node == config.node.end()
             && is_growing()
-            && open_end(config, identity).is_err_and(|it| is_too_early(&it)))
+            && (must_wait(config) || further.any(|it| must_wait(&it))))
 }
 
 /// For a member. Even in the first seat, it is not the end that grows if it has replaced that with a new key.

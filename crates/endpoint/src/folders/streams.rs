@@ -7,7 +7,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use scree_base::{Charter, NodeId};
 use scree_node::layout::{stream_folder, stream_of};
 use scree_node::{Config, EndpointConfig, StreamFile, folder, key_file};
 use scree_stream::{MAIN, Settings};
@@ -72,10 +71,4 @@ pub fn advice_for(name: &str, words: &str) -> String {
         })
     };
     words.split('`').map(|it| if takes_stream(it) { format!("{it} --stream {name}") } else { it.to_owned() }).join("`")
-}
-
-pub fn refuse_streams_in_groups(config: &Config, charter: &Charter) -> Result<()> {
-    let is_lone = [NodeId::SENDER, NodeId::RECEIVER].into_iter().all(|end| !charter.is_group(end));
-    ensure!(is_lone || config.endpoint()?.streams.is_empty(), "[endpoint.streams] cannot be used with groups yet");
-    Ok(())
 }

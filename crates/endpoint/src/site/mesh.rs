@@ -57,6 +57,7 @@ pub fn run(
     let mut inputs: [Vec<Input>; scree_stream::STREAMS_MAX] = Default::default();
     mesh.hold().context("the mesh loop failed")?;
     mesh.run(|mesh_endpoint, _| {
+        hosted.note_lead(mesh_endpoint.is_leading());
         while let Some(event) = mesh_endpoint.poll_event() {
             match carrier.sort(event) {
                 Some(Delivery::Stream(number, input)) => inputs[number].push(input),

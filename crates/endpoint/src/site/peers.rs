@@ -2,23 +2,30 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::TcpListener;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{NodeId, PublicKey, SecretKey, encode};
+use scree_base::{NodeId, PublicKey, encode};
 use scree_group::{Roster, Transmit};
-use scree_group_net::{Arrival, Transport};
+use scree_group_net::{Arrival, Hub, LogId, Transport};
 use scree_mesh::Line;
+use scree_stream::StreamId;
 
 use super::case_exchange::Update;
 use super::vetting::{Trust, Vetting};
 use crate::finding::Finding;
 
-/// Nothing is sent before [`Peers::connect`]. No call blocks.
+/// Those of one stream. Nothing is sent before [`Peers::connect`]. No call blocks.
 pub struct Peers {
+    site: Arc<Shared>,
+    log: LogId,
     transport: OnceLock<RwLock<Transport>>,
+}
+
+/// By all streams of the site.
+struct Shared {
+    hub: Hub,
     is_isolated: Box<dyn Fn() -> bool + Send + Sync>,
     vetting: Mutex<Vetting>,
 }
@@ -38,6 +45,8 @@ pub enum Gossip {
     Trust(Trust),
     /// See [`Vetting::is_group_informed`].
     Informed(Trust),
+    /// From the member that leads the site, to another that leads one of its further streams.
+    Claim,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -59,6 +68,10 @@ pub enum Answer {
 pub struct Profile {
     /// The named readers in its config.
     pub readers: BTreeSet<String>,
+    /// Those that its config or its folders know of, beside `main`, whose profile alone has this and the next.
+    pub streams: BTreeSet<String>,
+    /// How well it could serve them. See [`crate::hosted::Hosted::ability`].
+    pub ability: u32,
     /// The last committed position on its disk.
     pub synced_through: u64,
     /// Earlier ones that it lacks. `None` until it has searched its log.
@@ -74,21 +87,25 @@ pub struct Profile {
 }
 
 impl Peers {
-    pub fn new(is_isolated: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Peers> {
-        Arc::new(Peers { transport: OnceLock::new(), is_isolated: Box::new(is_isolated), vetting: Mutex::default() })
+    /// Those of `main`.
+    pub fn new(hub: Hub, is_isolated: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Peers> {
+        let site = Arc::new(Shared { hub, is_isolated: Box::new(is_isolated), vetting: Mutex::default() });
+        Arc::new(Peers { site, log: LogId::default(), transport: OnceLock::new() })
+    }
+
+    pub fn of_stream(&self, stream: StreamId) -> Arc<Peers> {
+        Arc::new(Peers { site: self.site.clone(), log: stream.0, transport: OnceLock::new() })
     }
 
     pub fn connect(
         self: &Arc<Peers>,
-        key: &SecretKey,
         roster: &Roster,
-        socket: TcpListener,
         deliver: impl Fn(Arrival) + Send + Sync + 'static,
     ) -> io::Result<()> {
         let peers = self.clone();
-        let transport = Transport::start(key, roster, socket, move |arrival| {
+        let transport = Transport::start(&self.site.hub, self.log, roster, move |arrival| {
             let is_unheeded = matches!(&arrival, Arrival::Frame(from, _) if !peers.vetting().heeds(from));
-            if !is_unheeded && !(peers.is_isolated)() {
+            if !is_unheeded && !(peers.site.is_isolated)() {
                 deliver(arrival);
             }
         })?;
@@ -102,7 +119,7 @@ impl Peers {
     }
 
     pub fn vetting(&self) -> MutexGuard<'_, Vetting> {
-        self.vetting.lock().expect("nothing panics under this lock")
+        self.site.vetting.lock().expect("nothing panics under this lock")
     }
 
     pub fn keys(&self) -> Vec<PublicKey> {
@@ -126,7 +143,7 @@ impl Peers {
     }
 
     fn unless_isolated(&self) -> Option<RwLockReadGuard<'_, Transport>> {
-        self.transport().filter(|_| !(self.is_isolated)())
+        self.transport().filter(|_| !(self.site.is_isolated)())
     }
 
     fn transport(&self) -> Option<RwLockReadGuard<'_, Transport>> {

@@ -3,6 +3,7 @@
 use scree_stream::wire::Condition;
 
 use crate::finding::Finding;
+use crate::known_streams::DIFFER;
 
 /// A finding puts a copy in doubt unless it is known not to.
 pub fn condition_of(finding: &Finding) -> Condition {
@@ -11,6 +12,7 @@ pub fn condition_of(finding: &Finding) -> Condition {
         "member_absent" => Condition::MemberAbsent,
         "member_refilling" | "member_behind" => Condition::MemberIncomplete,
         "one_copy" | "catching_up" => Condition::OneCopy,
+        DIFFER => Condition::OtherStreams,
         "unconfirmed" => Condition::Unconfirmed,
         // The receiver cannot know what it has yet to get.
         "behind" | "trickle" | "awaiting_receipt" | "receiver_not_saving" => Condition::Behind,

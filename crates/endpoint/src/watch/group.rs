@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use itertools::Itertools;
 use scree_base::NodeId;
 use scree_group::{MemberReport, Report};
 use scree_stream::wire::Condition;
@@ -39,6 +40,9 @@ pub struct Member {
     pub hears_mesh: Option<bool>,
     /// Its config names other readers than this member's.
     pub has_other_readers: bool,
+    /// It knows of other streams than this member.
+    #[serde(default)]
+    pub has_other_streams: bool,
     /// It lacks what was committed seconds ago.
     #[serde(default)]
     pub is_behind: bool,
@@ -64,12 +68,13 @@ pub enum MemberState {
 }
 
 impl Group {
-    pub(super) fn new(node: NodeId, report: Report, Roll { profiles, due }: &Roll) -> Group {
+    pub(super) fn new(node: NodeId, report: Report, Roll { profiles, due }: &Roll, has_readers: bool) -> Group {
         let leader = report.leader.map(|seat| member_at(node, seat));
         let lost = leader.and_then(|leader| profiles.get(&leader)).map_or(0, |profile| profile.lost_messages);
         let member = |(seat, it): (usize, &MemberReport)| {
             let name = member_at(node, seat);
             let profile = profiles.get(&name);
+            let pair = profile.zip(profiles.get(&node));
             Member {
                 name,
                 state: MemberState::new(it.standing, report.leader == Some(seat)),
@@ -77,9 +82,8 @@ impl Group {
                 missing_messages: profile.and_then(|profile| Some(profile.missing_messages?.saturating_sub(lost))),
                 hears_mesh: profile.map(|profile| !profile.lines.is_empty()),
                 silent_s: it.silent_for.map(|span| span.as_secs_f64()),
-                has_other_readers: profile
-                    .zip(profiles.get(&node))
-                    .is_some_and(|(its, own)| its.readers != own.readers),
+                has_other_readers: has_readers && pair.is_some_and(|(its, own)| its.readers != own.readers),
+                has_other_streams: pair.is_some_and(|(its, own)| its.streams != own.streams),
                 is_behind: profile.is_some_and(|profile| profile.synced_through < *due),
                 findings: profile.map(|profile| profile.findings.clone()).unwrap_or_default(),
             }
@@ -97,6 +101,17 @@ impl Group {
             waits_for: report.wait.iter().flat_map(|wait| &wait.absent).map(|&seat| member_at(node, seat)).collect(),
             may_excuse: report.wait.as_ref().is_some_and(|wait| wait.may_excuse),
             members,
+        }
+    }
+}
+
+impl Group {
+    /// Makes the margin and the wait those of the whole site. `None` is a stream that is not open here.
+    pub fn include(&mut self, of_stream: Option<&Group>) {
+        self.may_fail = self.may_fail.min(of_stream.map_or(0, |it| it.may_fail));
+        if let Some(other) = of_stream.filter(|it| !it.waits_for.is_empty()) {
+            self.may_excuse = other.may_excuse && (self.may_excuse || self.waits_for.is_empty());
+            self.waits_for = self.waits_for.iter().chain(&other.waits_for).copied().sorted().dedup().collect();
         }
     }
 }

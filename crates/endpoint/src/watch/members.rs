@@ -6,10 +6,11 @@ use scree_base::NodeId;
 use super::findings::{Finding, critical, warning};
 use super::group::{Group, Member, MemberState};
 use super::verdict::unconfirmed;
+use crate::known_streams::DIFFER;
 
 /// Whether it is of the member that has it, and not of the group as that one sees it. Only it knows whom it hears.
 pub fn is_own(finding: &Finding) -> bool {
-    let of_group = ["no_leader", "group_waits", "readers_differ", "unconfirmed"];
+    let of_group = ["no_leader", "group_waits", "readers_differ", DIFFER, "unconfirmed"];
     finding.reason == "member_absent"
         || !finding.reason.starts_with("member_") && !of_group.contains(&finding.reason.as_str())
 }
@@ -24,7 +25,8 @@ impl Group {
             self.backfilling_members(),
             self.unheard_members(),
             self.stranded_members(),
-            self.other_readers(own),
+            self.other_readers(),
+            self.other_streams(),
         ];
         all.into_iter().flatten().collect()
     }
@@ -108,10 +110,17 @@ impl Group {
         Some(warning("member_cut_off", format!("No neighbour reaches {names}, which so cannot take over. {advice}")))
     }
 
-    fn other_readers(&self, own: NodeId) -> Option<Finding> {
-        let names = names(self.members.iter().filter(|it| it.has_other_readers && own.end() == NodeId::RECEIVER))?;
+    fn other_readers(&self) -> Option<Finding> {
+        let names = names(self.members.iter().filter(|it| it.has_other_readers))?;
         let advice = "Make them the same, since a leader that lacks a name prunes what that reader has not confirmed.";
         Some(warning("readers_differ", format!("`readers` differs between this member and {names}. {advice}")))
+    }
+
+    fn other_streams(&self) -> Option<Finding> {
+        let names = names(self.members.iter().filter(|it| it.has_other_streams))?;
+        let remedy =
+            "Replace no disk. Give all members the same [endpoint.streams], and restart those that you change.";
+        Some(warning(DIFFER, format!("This member knows of other streams than {names}. {remedy}")))
     }
 
     fn margin(&self) -> String {
@@ -144,6 +153,7 @@ mod tests {
             silent_s: None,
             hears_mesh: Some(true),
             has_other_readers: false,
+            has_other_streams: false,
             is_behind: false,
             findings: Vec::new(),
         };

@@ -240,7 +240,7 @@ impl<R: Role> Watch<R> {
     /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
     fn status_by(&self, roll: &Roll) -> Status {
         let (mut report, window) = self.read_stream();
-        let group = self.group_report().map(|report| Group::new(self.node, report, roll));
+        let group = self.group_report().map(|report| Group::new(self.node, report, roll, window.is_none()));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let intake_closed = self.driver.inspect(|role, _| self.papers.intake.is_closed(&role.leadership().seated));
         let readers = self.reader_lags(&report);
@@ -296,6 +296,10 @@ impl<R: Role> Watch<R> {
             main_health: None,
         };
         Status { summary, report }
+    }
+
+    pub fn is_of_main(&self) -> bool {
+        self.further_stream.is_none()
     }
 
     pub fn survey(&self) -> Option<Arc<Survey>> {

@@ -1,6 +1,6 @@
 //! What the members of a group say of themselves unasked, ten times a second.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use scree_base::{Incarnation, NodeId};
@@ -22,7 +22,7 @@ const COMMITTED_SAMPLES: usize = 4;
 #[derive(Default)]
 pub struct Profiles {
     latest: BTreeMap<NodeId, Heard>,
-    way: (Vec<Line>, Option<f32>),
+    way: (Vec<Line>, Option<f32>, u32),
     /// The group's position at the last few samples, oldest first.
     committed: VecDeque<u64>,
 }
@@ -42,9 +42,11 @@ impl<R: Role> Watch<R> {
             let seated = &role.leadership().seated;
             (seated.missing_here(), seated.report())
         });
-        let (lines, crawl_rate) = self.samples().profiles.way.clone();
+        let (lines, crawl_rate, ability) = self.samples().profiles.way.clone();
         Profile {
             readers: self.readers.clone(),
+            streams: if self.is_of_main() { self.papers.known.names().clone() } else { BTreeSet::new() },
+            ability,
             synced_through,
             missing_messages,
             lost_messages: report.missing.within(&report.lost).positions(),
@@ -54,8 +56,8 @@ impl<R: Role> Watch<R> {
         }
     }
 
-    pub fn set_way(&self, lines: Vec<Line>, crawl_rate: Option<f32>) {
-        self.samples().profiles.way = (lines, crawl_rate);
+    pub fn set_way(&self, lines: Vec<Line>, crawl_rate: Option<f32>, ability: u32) {
+        self.samples().profiles.way = (lines, crawl_rate, ability);
     }
 
     /// As far as the probe and the clients' reads show it.

@@ -77,7 +77,12 @@ impl<R: Role> Watch<R> {
                 let profile = timeout_at(Instant::now() + ROLL_WAIT_MAX, self.fresh_profile(term, due)).await;
                 profile.ok().flatten().map(|profile| Answer::Profile(self.node, profile))
             }
-            Question::Verdict if self.leads() => Some(Answer::Verdict(self.fresh_status().await.summary.findings)),
+            Question::Verdict if self.leads() => {
+                let mut findings = self.fresh_status().await.summary.findings;
+                // Only the leader hears how many streams the far site has.
+                findings.extend(self.papers.known.findings().filter(|_| self.is_of_main()));
+                Some(Answer::Verdict(findings))
+            }
             Question::Verdict => None,
         };
         if let Some((peers, answer)) = self.peers.as_ref().zip(answer) {

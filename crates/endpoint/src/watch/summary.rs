@@ -58,6 +58,11 @@ pub struct StreamSummary {
     pub health: Health,
     /// Absent while it is not open.
     pub state: Option<scree_stream::State>,
+    /// In a group. It is served only while that is the site's leader too.
+    #[serde(default)]
+    pub leader: Option<NodeId>,
+    #[serde(default)]
+    pub stop_id: Option<String>,
     pub synced_through: u64,
     pub saved_through: u64,
     pub log_bytes: u64,
@@ -116,17 +121,40 @@ impl Summary {
 impl StreamSummary {
     pub fn not_open() -> StreamSummary {
         let (state, synced_through, saved_through, log_bytes, last_second, window, intake_closed) = Default::default();
-        let health = Health::Critical;
-        StreamSummary { health, state, synced_through, saved_through, log_bytes, last_second, window, intake_closed }
+        let (health, leader, stop_id) = (Health::Critical, None, None);
+        StreamSummary {
+            health,
+            state,
+            leader,
+            stop_id,
+            synced_through,
+            saved_through,
+            log_bytes,
+            last_second,
+            window,
+            intake_closed,
+        }
     }
 }
 
 impl From<super::Status> for StreamSummary {
     fn from(super::Status { summary, report }: super::Status) -> StreamSummary {
-        let Summary { health, last_second, window, intake_closed, .. } = summary;
-        let scree_stream::Report { state, synced_through, saved_through, log_bytes, .. } = report;
-        let state = Some(state);
-        StreamSummary { health, state, synced_through, saved_through, log_bytes, last_second, window, intake_closed }
+        let Summary { health, last_second, window, intake_closed, group, .. } = summary;
+        let scree_stream::Report { state, stop_id, synced_through, saved_through, log_bytes, .. } = report;
+        let (state, leader) = (Some(state), group.and_then(|group| group.leader));
+        let stop_id = stop_id.map(|id| id.to_string());
+        StreamSummary {
+            health,
+            state,
+            leader,
+            stop_id,
+            synced_through,
+            saved_through,
+            log_bytes,
+            last_second,
+            window,
+            intake_closed,
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use super::findings::{Finding, Health, warning};
 use super::roll_call::{LOOK_GAP, Roll};
 use super::{Status, Summary, Watch};
 use crate::driver::Role;
+use crate::known_streams::DIFFER;
 use crate::site::peers::{Answer, Question};
 
 /// For a round trip through the mesh, with the far end's roll call in it. `scree status` waits longer.
@@ -148,6 +149,7 @@ fn far_finding(node: NodeId, condition: Option<Condition>) -> Option<Finding> {
         Some(Condition::Unconfirmed) => {
             return Some(unconfirmed(&format!("A disk or a member of the {far_end} has not answered in time.")));
         }
+        Some(Condition::OtherStreams) => (DIFFER, "its members differ in their streams"),
         Some(Condition::OneCopy) => ("one_copy", "some saved messages may be at one end alone"),
         Some(Condition::Behind) => ("behind", "messages that it accepted seconds ago are still unsaved"),
         Some(Condition::Troubled) => ("far_end_unwell", "a finding puts its copy in doubt"),

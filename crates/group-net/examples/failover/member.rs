@@ -14,7 +14,7 @@ use scree_base::{NodeId, SecretKey};
 use scree_group::{
     Config, Done, Event, Holder, Job, Member, OnDamage, Point, Roster, Snapshot, Store, Witness, Worker,
 };
-use scree_group_net::{Arrival, Transport};
+use scree_group_net::{Arrival, Hub, Transport};
 use scree_log::{Folder, Log};
 
 const SEGMENT_BYTES: u64 = 64 << 20;
@@ -55,7 +55,8 @@ pub fn run(seat: usize, addresses: &[SocketAddr], folder: &Path, rate: u32) -> R
     let workers = [Worker::Commit, Worker::Background].map(|worker| (worker, start_worker(&store, &sender)));
     let arrivals = sender.clone();
     let deliver = move |arrival| drop(arrivals.send(Input::Arrival(arrival)));
-    let transport = Transport::start(&key(seat), &roster, TcpListener::bind(addresses[seat])?, deliver)?;
+    let transport =
+        Transport::start(&Hub::listen(&key(seat), TcpListener::bind(addresses[seat])?)?, [0; 16], &roster, deliver)?;
     thread::spawn(move || tend(&store, &log).expect("the disk works"));
     thread::spawn(move || {
         std::io::stdin().lines().map(|_| Input::HandOver).chain([Input::Stop]).try_for_each(|it| sender.send(it).ok())

@@ -5,15 +5,17 @@
 use rand::Rng;
 
 use super::Member;
-use crate::limits::{PATIENCE_DISK, PATIENCE_MEMORY, PATIENCE_SILENCE, PATIENCE_TRICKLE, Patience};
+use crate::limits::{PATIENCE_DISK, PATIENCE_MEMORY, PATIENCE_SHORTFALL, PATIENCE_SILENCE, PATIENCE_TRICKLE, Patience};
 use crate::roster::Seat;
 use crate::wire::Fitness;
 
-/// How a leader's way to the far end fails.
+/// How a leader fails its end, with a disk that may be sound.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stranding {
     Silence,
     Trickle,
+    /// It cannot serve all of the site's other streams.
+    Shortfall,
 }
 
 #[derive(Default)]
@@ -21,8 +23,8 @@ pub struct Yielding {
     /// As the application has found it.
     fitness: Fitness,
     stranding: Option<(Stranding, Vec<Seat>)>,
-    /// For the disk, for silence and for a trickle.
-    timers: [Timer; 3],
+    /// For the disk, and for each kind of stranding.
+    timers: [Timer; 4],
 }
 
 /// Runs up while a cause lasts, and down while it does not, so that a fault that flickers is found too.
@@ -40,7 +42,7 @@ impl Member {
         self.yielding.fitness = fitness;
     }
 
-    /// Says that this leader fails to reach the far end, and which members have a way that it lacks. It holds until the
+    /// Says that this leader fails its end, and which members have what it lacks. It holds until the
     /// next call, or the end of the term.
     pub fn set_stranding(&mut self, stranding: Option<(Stranding, Vec<Seat>)>) {
         self.yielding.stranding = stranding;
@@ -63,12 +65,17 @@ impl Member {
             (None, PATIENCE_DISK),
             (Some(Stranding::Silence), PATIENCE_SILENCE),
             (Some(Stranding::Trickle), PATIENCE_TRICKLE),
+            (Some(Stranding::Shortfall), PATIENCE_SHORTFALL),
         ];
         for (index, (cause, patience)) in causes.into_iter().enumerate() {
             let may_do_better = |&seat: &Seat| {
                 let fitness = self.peers[seat].fitness();
                 let has_way = stranding.as_ref().is_some_and(|(it, seats)| Some(*it) == cause && seats.contains(&seat));
-                let is_better = if cause.is_none() { fitness > own } else { has_way && fitness > Fitness::Hung };
+                let is_better = match cause {
+                    None => fitness > own,
+                    Some(Stranding::Shortfall) => has_way && fitness >= own,
+                    Some(_) => has_way && fitness > Fitness::Hung,
+                };
                 is_better && self.peers[seat].is_sound(self.tick)
             };
             let heirs: Vec<Seat> = self.others().filter(may_do_better).collect();

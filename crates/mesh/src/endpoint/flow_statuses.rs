@@ -34,6 +34,10 @@ impl FlowStatuses {
         }
     }
 
+    pub fn into_newest(self) -> BTreeMap<Flow, Rope> {
+        self.newest
+    }
+
     pub fn is_empty(&self) -> bool {
         self.newest.is_empty()
     }

@@ -113,8 +113,8 @@ impl MeshEndpoint {
         }
     }
 
-    /// Steps down. Items, events, the status and the session are dropped, as by a restart, and only the connections and
-    /// the routes are kept. It means nothing to a lone end.
+    /// Steps down. Items, events, the status and the session are dropped, as by a restart, and only the connections, the
+    /// routes and the flows' statuses, whose streams have terms of their own, are kept. It means nothing to a lone end.
     pub fn follow(&mut self, now: Instant) {
         if !self.is_member || !self.is_leading() {
             return;
@@ -122,6 +122,9 @@ impl MeshEndpoint {
         let (charter, key) = (self.slide.charter.clone(), self.slide.key.clone());
         let mut follower = MeshEndpoint::new(charter, key, self.settings.clone(), self.rng.random());
         (follower.is_member, follower.sealer) = (true, self.sealer.take());
+        for (flow, status) in std::mem::take(&mut self.flow_statuses).into_newest() {
+            follower.set_flow_status(flow, Some(status));
+        }
         follower.frames_at = std::mem::take(&mut self.frames_at);
         follower.slide.follow_after(now, &mut self.slide);
         follower.import_routes(now, self.export_routes(now));

@@ -83,9 +83,9 @@ fn check_files(config: &Config) -> Result<(Identity, Vec<Expiry>)> {
     let mut expiries = vec![Expiry::of_charter(charter)];
     if let Some(endpoint) = &config.endpoint {
         endpoint.check_exposure()?;
-        endpoint.kafka.iter().try_for_each(|kafka| kafka.check_members(charter.members(config.node).count()))?;
+        let members = charter.members(config.node).count();
+        endpoint.kafka_sections().try_for_each(|(_, kafka)| kafka.check_members(members))?;
         scree_endpoint::check_data(config, charter)?;
-        scree_endpoint::refuse_streams_in_groups(config, charter)?;
         check_streams(config, |own| scree_endpoint::check_data(own, charter))?;
         if let Some((policy, tls)) = Policy::of(endpoint)?.zip(endpoint.tls.as_ref()) {
             policy.review(tls)?;

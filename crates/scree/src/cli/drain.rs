@@ -36,6 +36,17 @@ pub struct Drain {
     admins: Admins,
 }
 
+/// What one machine says of a stream that its site sends.
+struct Sent<'a> {
+    /// `None` for the one that the status is of.
+    name: Option<&'a str>,
+    state: Option<State>,
+    is_closed: bool,
+    unsaved: u64,
+    synced_through: u64,
+    saved_through: u64,
+}
+
 impl Drain {
     pub fn run(mut self) -> Result<()> {
         self.admins.select(self.stream.as_deref());
@@ -64,9 +75,10 @@ impl Drain {
         let (answers, path) = (self.admins.ask()?, if self.undo { "/intake/open" } else { "/intake/close" });
         let node = answers[0].status.summary.node;
         let words = answers[0].admin.order(path).with_context(|| format!("{node} refuses"))?;
-        for Answer { admin, status: Status { summary, .. }, .. } in self.admins.ask_all()? {
-            if summary.intake_closed == self.undo && !self.without.contains(&summary.node) {
-                admin.order(path).with_context(|| format!("{node} {words}, but {} lacks the order", summary.node))?;
+        for Answer { admin, status, .. } in self.admins.ask_all()? {
+            let member = status.summary.node;
+            if sent(&status).any(|it| it.is_closed == self.undo) && !self.without.contains(&member) {
+                admin.order(path).with_context(|| format!("{node} {words}, but {member} lacks the order"))?;
             }
         }
         say(&format!("{node} {words}"));
@@ -77,17 +89,19 @@ impl Drain {
         let deadline = Instant::now() + Duration::from_secs(self.wait.into());
         loop {
             if let Ok(answers) = self.admins.ask_all() {
-                let Status { state, summary, .. } = &answers[0].status;
-                let is_open =
-                    |state, window: bool, is_closed: bool| state == Some(State::Running) && window && !is_closed;
-                let is_open = is_open(Some(*state), summary.window.is_some(), summary.intake_closed)
-                    || summary.streams.values().any(|it| is_open(it.state, it.window.is_some(), it.intake_closed));
+                let summary = &answers[0].status.summary;
+                let is_open = sent(&answers[0].status).any(|it| it.state == Some(State::Running) && !it.is_closed);
                 ensure!(
                     !is_open,
                     "{} takes messages again, as after the loss of its site's disks; drain anew",
                     summary.node
                 );
-                if let Some(unseen) = summary.findings.iter().find(|it| STREAM_FINDINGS.contains(&it.reason.as_str())) {
+                let asked = answers.iter().map(|it| &it.status.summary).filter(|it| !self.without.contains(&it.node));
+                if let Some(unseen) = asked
+                    .chain([summary])
+                    .flat_map(|it| &it.findings)
+                    .find(|it| STREAM_FINDINGS.contains(&it.reason.as_str()))
+                {
                     bail!(
                         "a stream that this site does not run may have unsaved messages. {}",
                         printable(&unseen.words)
@@ -108,25 +122,36 @@ fn silent_members(answers: &[Answer], excused: &[NodeId]) -> impl Iterator<Item 
     members.filter(|member| !excused.contains(member) && answers.iter().all(|it| it.status.summary.node != *member))
 }
 
+fn sent(status: &Status) -> impl Iterator<Item = Sent<'_>> {
+    let &Status { ref summary, state, synced_through, saved_through, .. } = status;
+    let own = summary.window.as_ref().map(|window| {
+        let (is_closed, unsaved) = (summary.intake_closed, window.messages);
+        Sent { name: None, state: Some(state), is_closed, unsaved, synced_through, saved_through }
+    });
+    own.into_iter().chain(summary.streams.iter().filter_map(|(name, it)| {
+        let &StreamSummary { state, intake_closed: is_closed, synced_through, saved_through, .. } = it;
+        let unsaved = it.window.as_ref()?.messages;
+        Some(Sent { name: Some(name), state, is_closed, unsaved, synced_through, saved_through })
+    }))
+}
+
 /// Every member's disk counts, since the one that believes that it leads may have been deposed.
 fn is_drained(answers: &[Answer], excused: &[NodeId]) -> bool {
     let leader = &answers[0].status;
-    let is_done =
-        |Answer { status, .. }: &Answer| status.summary.intake_closed && status.synced_through <= leader.saved_through;
-    // One that is received counts too, since only those that run show that the sites have the same streams.
-    let is_further_done = |it: &StreamSummary| {
-        let is_saved = it.intake_closed && it.synced_through <= it.saved_through;
-        it.state == Some(State::Running) && it.window.as_ref().is_none_or(|window| is_saved && window.messages == 0)
+    let is_done = |led: Sent| {
+        let is_done = |it: Sent| it.name == led.name && it.is_closed && it.synced_through <= led.saved_through;
+        led.unsaved == 0 && answers.iter().all(|answer| sent(&answer.status).any(is_done))
     };
+    // One that is received counts too, since only those that run show that the sites have the same streams.
     leader.state == State::Running
-        && leader.summary.window.as_ref().is_none_or(|window| window.messages == 0 && answers.iter().all(is_done))
-        && leader.summary.streams.values().all(is_further_done)
+        && leader.summary.streams.values().all(|it| it.state == Some(State::Running))
+        && sent(leader).all(is_done)
         && silent_members(answers, excused).count() == 0
 }
 
-fn positions(Status { summary, saved_through, .. }: &Status) -> String {
-    let own = summary.window.as_ref().map(|_| format!("through position {saved_through}"));
-    let sent = summary.streams.iter().filter(|(_, it)| it.window.is_some());
-    let further = sent.map(|(name, it)| format!("in {} through position {}", printable(name), it.saved_through));
-    own.into_iter().chain(further).join(", and ")
+fn positions(status: &Status) -> String {
+    let place = |name| format!("in {} ", printable(name));
+    sent(status)
+        .map(|it| format!("{}through position {}", it.name.map(place).unwrap_or_default(), it.saved_through))
+        .join(", and ")
 }

@@ -12,6 +12,7 @@ use scree_node::membership::{Member, Roster};
 use scree_stream::State;
 
 use super::admin::{Admins, Answer, Status};
+use super::scope::stream_name;
 use super::values;
 
 const ELECTION_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -31,6 +32,9 @@ pub enum Group {
     Excuse {
         #[arg(required = true)]
         members: Vec<NodeId>,
+        /// Only in this stream [default: in all that wait for them]
+        #[arg(long, value_name = "NAME", value_parser = stream_name)]
+        stream: Option<String>,
         #[command(flatten)]
         admins: Admins,
     },
@@ -58,7 +62,10 @@ impl Group {
                 let path = to.map_or("/group/handover".to_owned(), |heir| format!("/group/handover/{heir}"));
                 outln!("{}", find_leader(&admins)?.admin.order(&path).context("the lead was not handed over")?)
             }
-            Group::Excuse { members, admins } => excuse(&admins, &members),
+            Group::Excuse { members, stream, mut admins } => {
+                admins.select(stream.as_deref());
+                excuse(&admins, &members)
+            }
         }
     }
 }
@@ -92,7 +99,8 @@ fn excuse(admins: &Admins, excused: &[NodeId]) -> Result<()> {
             answer.admin.order(&format!("/group/excuse/{member}")).with_context(|| format!("{node} refuses"))?;
         outln!("{node}: {words}")?;
     }
-    await_leader(admins, |_, _| true).context("the others have elected no leader")
+    let are_all_led = |first: &Answer, _: &_| first.status.summary.streams.values().all(|it| it.leader.is_some());
+    await_leader(admins, are_all_led).context("the others have elected no leader")
 }
 
 /// Gives the leader an order that only its successor acts on, and waits for that one.

@@ -7,10 +7,10 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use scree_base::{Label, Labels, NodeId};
 use scree_node::expiry::{self, VALID_DAYS};
+use scree_node::folder;
 use scree_node::key_file::read_node_key;
-use scree_node::layout::{MEMBERSHIP, config_path};
+use scree_node::layout::MEMBERSHIP;
 use scree_node::membership::{Issued, OfflineCa, strength};
-use scree_node::{Config, folder};
 
 use super::values;
 
@@ -115,8 +115,7 @@ impl Member {
     pub fn run(self) -> Result<()> {
         let mut offline_ca = OfflineCa::open(&self.dir)?;
         let is_unfinished = offline_ca.is_unfinished()?;
-        let outcome =
-            self.change.apply(&self.dir, &mut offline_ca).and_then(|added| issue(&self.dir, offline_ca, added));
+        let outcome = self.change.apply(&mut offline_ca).and_then(|added| issue(&self.dir, offline_ca, added));
         match outcome {
             // The same command, run again, may well be refused for what the first run did.
             Err(error) if is_unfinished => {
@@ -148,7 +147,7 @@ fn issue(dir: &Path, mut offline_ca: OfflineCa, added: Option<NodeId>) -> Result
 
 impl Change {
     /// Gives the relay that it has added.
-    fn apply(self, dir: &Path, offline_ca: &mut OfflineCa) -> Result<Option<NodeId>> {
+    fn apply(self, offline_ca: &mut OfflineCa) -> Result<Option<NodeId>> {
         let roster = &mut offline_ca.roster;
         match self {
             Change::Add { key, address, links, name, region, provider } => {
@@ -172,14 +171,7 @@ impl Change {
                 }
             }
             Change::Retire { endpoint } => roster.retire(roster.find(&endpoint)?)?,
-            Change::Grow(grow) => {
-                let config = Config::load(&config_path(dir, NodeId::SENDER)).ok().and_then(|config| config.endpoint);
-                ensure!(
-                    config.is_none_or(|it| it.streams.is_empty()),
-                    "further streams cannot be used with groups yet"
-                );
-                grow.apply(roster)?
-            }
+            Change::Grow(grow) => grow.apply(roster)?,
             Change::Replace { endpoint, key, address, peer_address } => {
                 let endpoint = roster.find(&endpoint)?;
                 ensure!(!endpoint.is_relay(), "a relay is replaced by `rekey` and `move`");

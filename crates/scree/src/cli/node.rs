@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::NodeId;
+use scree_endpoint::lock_members_folders;
 use scree_mesh::Relay;
 use scree_net::{Dual, EventLoop, Identity, Network, Tcp, TransportKind, Udp};
 use scree_node::Config;
@@ -42,9 +43,9 @@ impl Node {
         config.endpoint()?.check_exposure()?;
         // Before any port, so that a second process on the same folder is told just that.
         if scree_endpoint::starts_as_member(&config, &identity) {
-            let disk = scree_endpoint::lock_data(&config.endpoint()?.data)?;
+            let folders = (lock_members_folders(&config)?, Arc::new(lock_members_folders) as _);
             let (network, courier) = self.network(&config, &identity)?;
-            return scree_endpoint::run_member(&config, identity, network, courier, disk, || false, || {});
+            return scree_endpoint::run_member(&config, identity, network, courier, folders, || false, || {});
         }
         let folders = scree_endpoint::lock_folders(&config)?;
         let (network, courier) = self.network(&config, &identity)?;

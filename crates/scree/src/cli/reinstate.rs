@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_uid};
 use scree_log::Overlay;
+use scree_node::process::printable;
 use scree_node::{Config, folder, issue_notes};
 use scree_stream::{MAIN, StopId, Uncovered};
 
@@ -46,21 +47,36 @@ pub struct Reinstate {
 }
 
 impl Reinstate {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.admins.select(self.stream.as_deref());
         ensure!(self.overrule || self.stop.is_none(), "--stop goes only with --overrule");
         self.config.as_ref().map_or_else(|| self.tell_group(), |config| self.tell_lone_end(config))
     }
 
     /// Each order ends the leader's term, so two could not go to the same one.
     fn tell_group(&self) -> Result<()> {
-        ensure!(self.stream.as_ref().is_none_or(|name| name == MAIN), "a group has only the stream main");
         ensure!(self.overrule != self.allow_plain_clients, "give a group one order at a time");
+        if self.stream.is_none() {
+            self.refuse_if_ambiguous()?;
+        }
         let path = match self.stop {
             Some(id) => format!("/group/overrule/{id}"),
             None if self.overrule => "/group/overrule".to_owned(),
             None => "/group/allow-plain-clients".to_owned(),
         };
         group::order_next_leader(&self.admins, &path, |status| self.overrule || !status.refuses_plain_clients)
+    }
+
+    /// Streams that stop together can have the same id.
+    fn refuse_if_ambiguous(&self) -> Result<()> {
+        let streams = self.admins.ask()?.swap_remove(0).status.summary.streams;
+        if let Some((name, id)) =
+            self.stop.and_then(|id| Some((streams.iter().find(|(_, it)| it.stop_id == Some(id.to_string()))?.0, id)))
+        {
+            bail!("{}", ambiguity(&printable(name), id));
+        }
+        note_others(None, streams.keys());
+        Ok(())
     }
 
     fn tell_lone_end(&self, config: &Path) -> Result<()> {
@@ -84,7 +100,7 @@ impl Reinstate {
         if let (None, Some(id)) = (&self.stream, self.stop) {
             let mut others = config.endpoint()?.streams.keys();
             if let Some(name) = others.find(|name| has_stop(&config, name, id).unwrap_or(false)) {
-                bail!("the stream {name} has a stop {id}; say with --stream whether you mean that or main");
+                bail!("{}", ambiguity(name, id));
             }
         }
         note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
@@ -114,7 +130,11 @@ impl Reinstate {
     }
 }
 
-/// Changes nothing. Streams that stop together can have the same id.
+fn ambiguity(stream: &str, id: StopId) -> String {
+    format!("the stream {stream} has a stop {id}; say with --stream whether you mean that or main")
+}
+
+/// Changes nothing.
 fn has_stop(site: &Config, stream: &str, id: StopId) -> Result<bool> {
     let own = scree_endpoint::stream_config(site, stream)?;
     let view = |path: &Path| folder::list(path).map(|names| Arc::new(Overlay::new(path, names)));

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use scree_base::{NodeId, SecretKey};
 use scree_node::layout::{ROOT_SECRET, config_path, data_path, stream_folder};
-use scree_node::membership::OfflineCa;
+use scree_node::membership::{OfflineCa, Roster};
 use scree_node::{Class, Config, StreamConfig, key_file};
 use scree_stream::Declaration;
 
@@ -42,18 +42,16 @@ impl Stream {
     pub fn run(self) -> Result<()> {
         // It holds the folder's lock.
         let offline_ca = OfflineCa::open(&self.dir)?;
-        let is_lone = offline_ca.roster.members.values().all(|member| member.peer_address.is_none());
-        ensure!(is_lone, "further streams cannot be used with groups yet");
         let root = key_file::read_secret(&self.dir.join(ROOT_SECRET))?;
         match &self.task {
             Task::Add { name, from, class } => {
-                self.add(&root, Declaration::draw(name, *from, &mut rand::rng())?, class == "live")
+                self.add(&root, &offline_ca.roster, Declaration::draw(name, *from, &mut rand::rng())?, class == "live")
             }
             Task::Adopt { config } => self.adopt(&root, config),
         }
     }
 
-    fn add(&self, root: &SecretKey, declaration: Declaration, is_live: bool) -> Result<()> {
+    fn add(&self, root: &SecretKey, roster: &Roster, declaration: Declaration, is_live: bool) -> Result<()> {
         let (name, from) = (declaration.name.clone(), declaration.from);
         let own = StreamConfig::new(&name, if is_live { Class::Live } else { Class::Bulk }, Default::default());
         scree::found_stream(&self.dir, root, declaration, &own)?;
@@ -65,6 +63,9 @@ impl Stream {
             outln!(
                 "for the {site}: copy {file} and the end of {config}, move {folder} into its data folder, and restart it"
             )?;
+            for member in site.seats().skip(1).filter(|member| roster.members.contains_key(member)) {
+                outln!("for {member}: copy the same file and section, and no folder, and restart it in its turn")?;
+            }
         }
         Ok(())
     }

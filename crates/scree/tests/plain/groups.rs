@@ -22,7 +22,7 @@ use crate::clients::{channel, request};
 use crate::load::Load;
 use crate::mesh::{Mesh, wait_until};
 
-type End = [&'static str; 3];
+pub type End = [&'static str; 3];
 pub const SENDERS: End = ["sender", "sender.1", "sender.2"];
 pub const RECEIVERS: End = ["receiver", "receiver.1", "receiver.2"];
 const RELAYS: [&str; 4] = ["r0", "r1", "r2", "r3"];
@@ -30,12 +30,18 @@ const RELAYS: [&str; 4] = ["r0", "r1", "r2", "r3"];
 impl Mesh {
     /// It needs more ports than a lone pair's range has, and so takes a loopback address of its own.
     pub fn init_with_members(members: usize) -> Mesh {
+        Mesh::init_planned(members, |_| ())
+    }
+
+    /// The same, once `amend` has had its way with the topology.
+    pub fn init_planned(members: usize, amend: impl FnOnce(&Mesh)) -> Mesh {
         static MESHES: AtomicU8 = AtomicU8::new(1);
         let (mesh, [.., high, low]) = (Mesh::empty("auto"), std::process::id().to_be_bytes());
         let host = IpAddr::from([127, MESHES.fetch_add(1, Ordering::Relaxed), high, low]);
         let topology = fs::read_to_string(mesh.path("topology.json")).unwrap();
         fs::write(mesh.path("topology.json"), topology.replacen('{', &format!(r#"{{"members": {members},"#), 1))
             .unwrap();
+        amend(&mesh);
         mesh.succeed(&format!("init --topology topology.json --dir . --hosts {host} --first-port 8400"), "");
         for member in SENDERS[..members].iter().chain(&RECEIVERS[..members]) {
             mesh.configure(member, |config| {

@@ -129,7 +129,7 @@ impl Mesh {
     }
 
     /// Of all members of that end, with commas between them.
-    fn apis(&self, end: &str) -> String {
+    pub fn apis(&self, end: &str) -> String {
         let members = end.parse::<NodeId>().unwrap().seats().map(|member| member.to_string());
         members
             .filter(|member| self.path(member).join("config.toml").exists())

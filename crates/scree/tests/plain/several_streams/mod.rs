@@ -1,6 +1,7 @@
-//! Streams beside `main` between single ends, as gRPC clients see them.
+//! Streams beside `main`, as gRPC clients see them.
 
 mod commands;
+mod groups;
 mod isolation;
 
 use std::fs;
@@ -22,19 +23,17 @@ use crate::mesh::{Mesh, wait_until};
 const STREAMS: [(&str, &str, &str); 3] =
     [("main", "sender", "receiver"), ("history", "sender", "receiver"), ("results", "receiver", "sender")];
 
-fn plan(members: u8) -> Mesh {
-    let mesh = Mesh::empty("tcp");
+fn declare(mesh: &Mesh) {
     let mut topology: serde_json::Value =
         serde_json::from_slice(&fs::read(mesh.path("topology.json")).unwrap()).unwrap();
-    topology["members"] = members.into();
     topology["streams"] =
         serde_json::json!({"history": {"from": "sender"}, "results": {"from": "receiver", "class": "live"}});
     fs::write(mesh.path("topology.json"), topology.to_string()).unwrap();
-    mesh
 }
 
 fn init() -> Mesh {
-    let mesh = plan(1);
+    let mesh = Mesh::empty("tcp");
+    declare(&mesh);
     mesh.succeed(&format!("init --topology topology.json --dir . --first-port {}", mesh.first_port), "");
     mesh
 }
@@ -129,17 +128,6 @@ fn a_call_for_the_wrong_stream_or_site_is_refused() {
     assert_eq!(submitted("sender", &["history", "main"]).unwrap_err().code(), Code::InvalidArgument);
     assert_eq!(read(&mesh, "receiver", "nothing").unwrap_err().code(), Code::NotFound);
     assert_eq!(read(&mesh, "sender", "history").unwrap_err().code(), Code::FailedPrecondition);
-}
-
-#[test]
-fn groups_are_refused() {
-    plan(3).fail("init --topology topology.json --dir .", "", "cannot be used with groups yet");
-    let mesh = Mesh::empty("tcp");
-    fs::write(mesh.path("topology.json"), r#"{"relays": 0, "members": 3, "links": [["sender", "receiver"]]}"#).unwrap();
-    mesh.succeed(&format!("init --topology topology.json --dir . --first-port {}", mesh.first_port), "");
-    let streams = init().config("sender").endpoint.unwrap().streams;
-    mesh.configure("sender", |config| config.endpoint.as_mut().unwrap().streams = streams);
-    mesh.fail("check --config sender/config.toml", "", "cannot be used with groups yet");
 }
 
 /// `main` is well throughout, and `history` has a message that the receiver cannot take.
