@@ -1,6 +1,7 @@
 //! One thing that is wrong, as the operator and the other members are told.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use scree_node::process::printable;
 use serde::{Deserialize, Serialize};
 
 /// The values are the exit codes that monitoring systems expect of a check.
@@ -23,4 +24,12 @@ pub struct Finding {
     pub reason: String,
     pub health: Health,
     pub words: String,
+}
+
+pub fn warning(reason: &str, words: String) -> Finding {
+    Finding { reason: reason.to_owned(), health: Health::Warning, words: printable(&words) }
+}
+
+pub fn critical(reason: &str, words: String) -> Finding {
+    Finding { health: Health::Critical, ..warning(reason, words) }
 }

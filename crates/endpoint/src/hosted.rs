@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::Router;
 use itertools::Itertools;
 use scree_api::NO_SUCH_STREAM;
-use scree_base::{NodeId, Verified};
+use scree_base::Verified;
 use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
 use scree_group::{Member, Roster};
 use scree_log::Disk;
@@ -21,7 +21,7 @@ use crate::call_error::{CallError, Cause};
 use crate::driver::{Role, order};
 use crate::folders::streams::{left_out_among, stream_config, stream_file, usual_folders};
 use crate::known_streams::KnownStreams;
-use crate::member;
+use crate::papers::Streams;
 use crate::receiving::{Receiving, readers};
 use crate::sending::{Sending, submit};
 use crate::stream::{Site, Stream};
@@ -105,6 +105,11 @@ impl Service {
         with_driver!(self, driver => driver.report())
     }
 
+    /// Feeds the member, or fails at a lone end.
+    pub fn order<T>(&self, feed: impl FnOnce(&mut Member) -> T) -> Result<T> {
+        with_driver!(self, driver => order(driver, feed))
+    }
+
     /// `None` at a lone end.
     fn with_member<T>(&self, look: impl FnOnce(&Member) -> T) -> Option<T> {
         with_driver!(self, driver => driver.inspect(|role, _| role.leadership().seated.member().map(look)))
@@ -122,7 +127,7 @@ impl Service {
     /// A group that is to grow keeps its members until they restart, which is a failure only if one has lost its key.
     fn take_roster(&self, Standing { identity: Identity { charter, .. }, roster, .. }: &Standing) -> Result<()> {
         let Some(roster) = roster.clone() else { return Ok(()) };
-        if let Err(error) = with_driver!(self, driver => order(driver, |member| member.handle_roster(roster)))? {
+        if let Err(error) = self.order(|member| member.handle_roster(roster))? {
             let counts = |key| charter.accepted_of_end(charter.node).any(|it| it.unverified().keys.signing == key);
             let words = format!("the group keeps its members: {error}");
             let do_all_count = self.with_member(|member| member.roster().seats.iter().all(|holder| counts(holder.key)));
@@ -201,15 +206,6 @@ impl Hosted {
         self.further().any(|open| open.service.with_member(|it| it.leader() == Some(it.seat())) == Some(true))
     }
 
-    /// In each stream that waits for that member. It fails only if none takes the order.
-    pub fn excuse(&self, name: NodeId) -> Result<()> {
-        let excuse = |open: &Open| with_driver!(&open.service, driver => member::excuse(driver, name));
-        self.open()
-            .map(excuse)
-            .reduce(|earlier, next| earlier.or_else(|error| next.or(Err(error))))
-            .context("no stream is open")?
-    }
-
     /// An empty name is `main`'s.
     pub fn named(&self, name: &str) -> Result<&Slot, CallError> {
         let name = if name.is_empty() { MAIN } else { name };
@@ -282,26 +278,9 @@ impl Hosted {
         receivers.filter(stays).count() == 0
     }
 
-    /// Before the mesh endpoint lets in any new key.
-    pub fn reload(&self, identity: &Identity) {
-        self.change_standing(|standing| (standing.identity, standing.is_retired) = (identity.clone(), false));
-    }
-
-    /// Until the next reload.
-    pub fn retire(&self) {
-        self.change_standing(|standing| standing.is_retired = true);
-    }
-
     /// Ends the service of all but `main`, which alone hears that another machine has taken the site.
     pub fn fence(&self) {
         self.change_standing(|standing| standing.is_fenced = true);
-    }
-
-    /// Every stream is given it, whatever the others say.
-    pub fn take_roster(&self, roster: Verified<Roster>) -> Result<()> {
-        let mut standing = self.standing();
-        standing.roster = Some(roster);
-        self.open().map(|open| open.service.take_roster(&standing)).fold(Ok(()), Result::and)
     }
 
     fn change_standing(&self, change: impl FnOnce(&mut Standing)) {
@@ -325,7 +304,7 @@ impl Hosted {
         assert!(self.slots[slot].open.set(open).is_ok(), "a stream opens once");
     }
 
-    fn open(&self) -> impl Iterator<Item = &Open> {
+    pub fn open(&self) -> impl Iterator<Item = &Open> {
         self.slots.iter().filter_map(|slot| slot.open.get())
     }
 
@@ -335,6 +314,22 @@ impl Hosted {
 
     fn standing(&self) -> MutexGuard<'_, Standing> {
         self.standing.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Streams for Hosted {
+    fn reload(&self, identity: &Identity) {
+        self.change_standing(|standing| (standing.identity, standing.is_retired) = (identity.clone(), false));
+    }
+
+    fn retire(&self) {
+        self.change_standing(|standing| standing.is_retired = true);
+    }
+
+    fn take_roster(&self, roster: Verified<Roster>) -> Result<()> {
+        let mut standing = self.standing();
+        standing.roster = Some(roster);
+        self.open().map(|open| open.service.take_roster(&standing)).fold(Ok(()), Result::and)
     }
 }
 

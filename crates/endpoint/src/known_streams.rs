@@ -5,8 +5,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 
 use itertools::Itertools;
 
-use crate::finding::Finding;
-use crate::watch::warning;
+use crate::finding::{Finding, warning};
 
 pub const LEFT_OUT: &str = "stream_left_out";
 pub const DIFFER: &str = "streams_differ";

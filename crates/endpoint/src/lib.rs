@@ -159,7 +159,7 @@ fn serve<R: Role>(
 
     let (reloaded, streams, mesh_endpoint) = (papers.clone(), hosted.clone(), mesh.handle());
     let reloader = reload::start(config, identity, courier, move |config, identity| {
-        reloaded.reload(config, identity, &streams, &mesh_endpoint)
+        reloaded.reload(config, identity, &*streams, &mesh_endpoint)
     })?;
     site::mesh::release_once_informed(&reloader, mesh.handle(), peers.clone())?;
     let crowding = kafka.as_ref().map(Kafka::crowding).unwrap_or_default();

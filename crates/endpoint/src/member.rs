@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use itertools::Itertools;
 use scree_base::{NodeId, PublicKey, decode};
-use scree_group::{Refusal, Report, Seat, Stranding};
+use scree_group::{Member, Refusal, Report, Seat, Stranding};
 use scree_group_net::Arrival;
 use scree_mesh::{Line, MeshEndpoint, Routes};
 use scree_net::Handle;
@@ -76,7 +76,7 @@ pub async fn await_first_contact(driver: Arc<Driver<impl Role>>) {
 /// Returns the site's new leader, once it has been elected and has claimed what it can. By default that is the member
 /// that is furthest in `main`, whose driver this is.
 pub async fn hand_over(driver: &Driver<impl Role>, hosted: &Hosted, to: Option<NodeId>) -> Result<NodeId> {
-    let to = to.map(|name| seat_of(driver, name)).transpose()?;
+    let to = to.map(|name| order(driver, |member| seat_of(member, name))?).transpose()?;
     let (own, heir) = order(driver, |member| match member.seat() {
         own if member.leader() == Some(own) && to == Some(own) => Ok((None, own)),
         own => member.hand_over(to).map(|heir| (Some(own), heir)),
@@ -101,15 +101,20 @@ pub async fn hand_over(driver: &Driver<impl Role>, hosted: &Hosted, to: Option<N
     }
 }
 
-pub fn excuse(driver: &Driver<impl Role>, name: NodeId) -> Result<()> {
-    let seat = seat_of(driver, name)?;
-    order(driver, |member| member.excuse(seat))??;
+/// In each stream that waits for that member. It fails only if none takes the order.
+pub fn excuse_everywhere(hosted: &Hosted, name: NodeId) -> Result<()> {
+    let outcomes = hosted.open().map(|open| open.service.order(|member| excuse(member, name))?);
+    outcomes.reduce(|earlier, next| earlier.or_else(|error| next.or(Err(error)))).context("no stream is open")?
+}
+
+pub fn excuse(member: &mut Member, name: NodeId) -> Result<()> {
+    member.excuse(seat_of(member, name)?)?;
     tracing::warn!(member = %name, "an operator has excused a member, and given up what only that one has accepted");
     Ok(())
 }
 
-fn seat_of(driver: &Driver<impl Role>, name: NodeId) -> Result<Seat> {
-    let (end, seats) = order(driver, |member| (member.roster().end, member.roster().seats.len()))?;
+fn seat_of(member: &Member, name: NodeId) -> Result<Seat> {
+    let (end, seats) = (member.roster().end, member.roster().seats.len());
     let seat = end.seats().take(seats).position(|member| member == name);
     seat.with_context(|| format!("{name} is no member of the {end}"))
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{Charter, Labels, Verified};
+use scree_group::Roster;
 use scree_log::Disk;
 use scree_mesh::MeshEndpoint;
 use scree_net::{Handle, Identity};
@@ -18,7 +19,6 @@ use tokio::sync::watch;
 use super::intake_switch::IntakeSwitch;
 use crate::access::{Access, Policy};
 use crate::folders::data;
-use crate::hosted::Hosted;
 use crate::known_streams::KnownStreams;
 
 #[derive(Clone)]
@@ -34,6 +34,16 @@ pub struct Papers {
     anchor: Option<Arc<dyn Disk>>,
     /// Those by which a later start knows of this stream, unless it is `main`.
     usual_folders: Arc<[PathBuf]>,
+}
+
+/// All of a site's, as a reload sees them.
+pub trait Streams {
+    /// Before the mesh endpoint lets in any new key.
+    fn reload(&self, identity: &Identity);
+    /// Until the next reload.
+    fn retire(&self);
+    /// Every stream is given it, whatever the others say.
+    fn take_roster(&self, roster: Verified<Roster>) -> Result<()>;
 }
 
 impl Papers {
@@ -104,10 +114,10 @@ impl Papers {
         &self,
         config: &Config,
         identity: Identity,
-        hosted: &Hosted,
+        streams: &impl Streams,
         mesh_endpoint: &Handle<MeshEndpoint>,
     ) -> Result<()> {
-        let taken = self.take_identity(config, identity, hosted, mesh_endpoint);
+        let taken = self.take_identity(config, identity, streams, mesh_endpoint);
         taken.and(self.reload_access(config.endpoint()?).context(Aside("kept its TLS files")))
     }
 
@@ -120,7 +130,7 @@ impl Papers {
         &self,
         config: &Config,
         identity: Identity,
-        hosted: &Hosted,
+        streams: &impl Streams,
         mesh_endpoint: &Handle<MeshEndpoint>,
     ) -> Result<()> {
         let charter = Arc::new(identity.charter.clone());
@@ -129,7 +139,7 @@ impl Papers {
         let is_same_member = charter.is_group(charter.node) && own_key(&charter) == own_key(&self.charter());
         let needs_restart = self.anchor.is_none() && !is_same_member;
         if is_retired || needs_restart {
-            hosted.retire();
+            streams.retire();
             self.is_retired.send_replace(true);
             ensure!(is_retired, "it takes a restart to give a member another key");
             return Ok(());
@@ -137,11 +147,11 @@ impl Papers {
         self.labels.send_replace(labels::load(config, &charter).into());
         self.charter.send_replace(charter.clone());
         // The streams first, so that they know the key of whatever the mesh endpoint lets in.
-        hosted.reload(&identity);
+        streams.reload(&identity);
         mesh_endpoint.reload(identity, MeshEndpoint::reload);
         self.is_retired.send_replace(false);
         if self.anchor.is_none() {
-            hosted.take_roster(config.group(&charter)?.context("the charter names no group")?)?;
+            streams.take_roster(config.group(&charter)?.context("the charter names no group")?)?;
         } else if charter.is_group(charter.node) {
             tracing::warn!("this endpoint goes on alone, and joins its group at its next start");
         }

@@ -13,7 +13,7 @@ use scree_base::NodeId;
 use scree_stream::{Seated, StopId};
 
 use super::Failure;
-use crate::driver::{Driver, Role};
+use crate::driver::{Driver, Role, order};
 use crate::hosted::Hosted;
 use crate::member;
 use crate::watch::Watch;
@@ -24,7 +24,9 @@ type Site<R> = State<(Arc<Driver<R>>, Arc<Hosted>)>;
 
 /// Those for the site as a whole. The driver is `main`'s.
 pub fn site_routes<R: Role, S>(driver: Arc<Driver<R>>, hosted: Arc<Hosted>) -> Router<S> {
-    let excuse = async |State((_, hosted)): Site<R>, Path(name): Path<NodeId>| excused(name, hosted.excuse(name));
+    let excuse = async |State((_, hosted)): Site<R>, Path(name): Path<NodeId>| {
+        excused(name, member::excuse_everywhere(&hosted, name))
+    };
     Router::new()
         .route("/group/handover", post(hand_over))
         .route("/group/handover/{name}", post(hand_over))
@@ -36,7 +38,9 @@ pub fn site_routes<R: Role, S>(driver: Arc<Driver<R>>, hosted: Arc<Hosted>) -> R
 /// Those for one stream.
 pub fn routes<R: Role, S>(driver: Arc<Driver<R>>, watch: Arc<Watch<R>>) -> Router<S> {
     let overrule_shown = async move |driver: State<Arc<Driver<R>>>| overrule(&driver, watch.shown_stop.last());
-    let excuse = async |it: State<Arc<Driver<R>>>, Path(name): Path<NodeId>| excused(name, member::excuse(&it, name));
+    let excuse = async |it: State<Arc<Driver<R>>>, Path(name): Path<NodeId>| {
+        excused(name, order(&it, |it| member::excuse(it, name)).flatten())
+    };
     Router::new()
         .route("/group/excuse/{name}", post(excuse))
         .route("/group/overrule", post(overrule_shown))

@@ -5,12 +5,11 @@ use scree_base::NodeId;
 use scree_mesh::Survey;
 use scree_mesh::mode::Layer;
 use scree_node::expiry::Expiry;
-use scree_node::process::printable;
 use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
 
 use super::group::Group;
 use super::spares::DisjointPaths;
-pub use crate::finding::{Finding, Health};
+pub use crate::finding::{Finding, Health, critical, warning};
 use crate::gauge::Window;
 
 /// Longer than the mesh takes to find its way round a failure.
@@ -358,14 +357,6 @@ impl Facts<'_> {
 }
 
 /// The words may quote a client, and end up on a terminal.
-pub fn warning(reason: &str, words: String) -> Finding {
-    Finding { reason: reason.to_owned(), health: Health::Warning, words: printable(&words) }
-}
-
-pub fn critical(reason: &str, words: String) -> Finding {
-    Finding { health: Health::Critical, ..warning(reason, words) }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
