@@ -215,17 +215,21 @@ impl Link {
     }
 
     /// For datagrams of `stride` bytes that are sent together, laid end to end. Takes out those that are lost, and
-    /// returns when the last has left the writer's line and when it reaches the reader's, if any is left.
+    /// returns when the rest sets out and when it reaches the reader's line, if any is left.
+    ///
+    /// The first cross that line while the last are still leaving, so the volley as a whole sets out before the last does.
+    /// It never lands sooner than that one would alone.
     pub fn send_volley(&mut self, sent: Duration, bytes: &mut Vec<u8>, stride: usize) -> Option<Range<Duration>> {
-        let (mut start, mut leaves) = (0, None);
+        let (mut start, mut first, mut last) = (0, None, None);
         while start < bytes.len() {
             let end = bytes.len().min(start + stride.max(1));
             match self.send_datagram(sent, end - start) {
-                Some(time) => (start, leaves) = (end, Some(time)),
+                Some(time) => (start, first, last) = (end, first.or(Some(time)), Some(time)),
                 None => drop(bytes.drain(start..end)),
             }
         }
-        leaves.map(|leaves| leaves..leaves + self.draw_delay())
+        let sets_out = first?.max(last?.saturating_sub(self.landing_time(bytes.len() - 1, stride)));
+        Some(sets_out..sets_out + self.draw_delay())
     }
 
     /// Cuts off what the reader's line has no room for. Returns when the rest has crossed it, if anything is left.
@@ -323,6 +327,23 @@ mod tests {
         let mut link = Link::new(NodeId::relay(from), NodeId::relay(to), from.into());
         link.apply(Duration::ZERO, LinkChange::Flap(Flap { up_s: [2.0, 4.0], down_s: [0.5, 1.5], seed: 9 }));
         link
+    }
+
+    /// In µs, for 50 datagrams of 10 µs each at 1,000 Mbit/s, over a link of 2 ms.
+    fn volley_takes(rates_mbit_s: [Option<f64>; 2]) -> u64 {
+        let (lines, ends, stride) = (Lines::new(4), [0, 1].map(NodeId::relay), 1250 - DATAGRAM_OVERHEAD_BYTES);
+        ends.into_iter().zip(rates_mbit_s).for_each(|(end, mbit_s)| lines.set(end, mbit_s));
+        let (mut link, mut bytes) = (Link::new(ends[0], ends[1], 0).on(&lines), vec![0; 50 * stride]);
+        link.reshape(Duration::ZERO, Shape { delay_ms: 2.0, ..Shape::default() });
+        let reaches = link.send_volley(Duration::ZERO, &mut bytes, stride).unwrap().end;
+        (link.land_volley(reaches, &mut bytes, stride).unwrap().as_secs_f64() * 1e6).round() as u64
+    }
+
+    #[test]
+    fn a_volley_takes_its_time_on_the_slower_line_and_one_datagrams_on_the_other() {
+        let [wide, narrow] = [Some(1000.0), Some(100.0)];
+        let cases = [[wide, wide], [wide, narrow], [narrow, wide], [wide, None], [None, wide]];
+        assert_eq!(cases.map(volley_takes), [2510, 7010, 7010, 2500, 2500]);
     }
 
     #[test]
