@@ -11,7 +11,7 @@ const TAIL_BYTES: u64 = 128 << 10;
 
 /// Yields synced records in order. It has one file open and one buffer, however far behind it is.
 ///
-/// It finds its place by scanning one segment, so the log needs no index of records.
+/// It finds its place by scanning one segment, so the log stores no index of records.
 pub struct Cursor {
     log: Log,
     position: u64,
@@ -100,7 +100,7 @@ impl Cursor {
         holders.sort_by_key(|&id| Some(id) != current);
         for id in holders {
             if Some(id) != current {
-                self.place = Some((id, Place::Closed { offset: 0 }));
+                self.enter(id);
             }
             if let Some(found) = self.read_entry()?.and_then(|entry| accept(entry.record, entry.tag?)) {
                 return Ok(Some(found));
@@ -223,7 +223,7 @@ impl Cursor {
         self.was_scan_blind = false;
         if self.place.as_ref().is_none_or(|(id, _)| *id != segment.id) {
             self.place.take().into_iter().for_each(|(left, _)| self.log.note_read(left));
-            self.place = Some((segment.id, Place::Closed { offset: 0 }));
+            self.enter(segment.id);
         }
         if let Some((id, Place::Closed { offset })) = self.place {
             self.place = self.open(id)?.map(|file| (id, Place::Open(self.log.mending_scanner(file, id).at(offset))));
@@ -242,6 +242,11 @@ impl Cursor {
                 }
             }
         }
+    }
+
+    fn enter(&mut self, id: SegmentId) {
+        let offset = self.log.index().signposts.offset_before(id, self.position);
+        self.place = Some((id, Place::Closed { offset }));
     }
 
     /// The file can be sealed at any moment, so its names are tried in the order in which it has them.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
 use crate::segment::{Segment, SegmentId};
+use crate::signposts::Signposts;
 use crate::{Span, Spans, Writer};
 
 /// Segments overlap where one was written to mend another.
@@ -27,6 +28,7 @@ pub(crate) struct Index {
     /// They have needed their parity, and are to be written anew.
     flawed: BTreeSet<SegmentId>,
     rewrites: u64,
+    pub signposts: Signposts,
 }
 
 impl Index {

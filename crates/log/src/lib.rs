@@ -30,6 +30,7 @@ mod register;
 mod ring;
 mod salvage;
 mod segment;
+mod signposts;
 mod sim;
 mod slate;
 mod spans;

@@ -412,3 +412,18 @@ fn a_sealed_file_that_does_not_open_is_damage_once_its_access_has_been_checked()
     log.check_access(1, 100).unwrap();
     assert!(log.damaged().around(1).is_some());
 }
+
+#[test]
+fn a_cursor_finds_each_record_of_a_long_file_and_the_last_without_reading_its_start() {
+    let disk = SimDisk::default();
+    let log = Log::open(Arc::new(disk.clone()), 64 << 20, [0; 32]).unwrap();
+    let long = |n: u64| Record { body: vec![n as u8; 40_000].into(), ..record(n) };
+    let mut appender = Appender::background(&log);
+    (1..=20).for_each(|n| appender.append(&[long(2 * n - 1), long(2 * n)]).unwrap());
+    for position in 1..=80 {
+        assert_eq!(Cursor::new(&log, position).read().unwrap(), Some(long(position.div_ceil(2))));
+    }
+    disk.list().unwrap().iter().for_each(|name| disk.spoil_sector(name, 0));
+    let mut cursor = Cursor::new(&log, 80);
+    assert_eq!((cursor.read().unwrap(), cursor.has_read_errors()), (Some(long(40)), false));
+}

@@ -411,7 +411,10 @@ impl Call {
     fn poll_lookup(&mut self, context: &mut Context) -> Poll<Result<(), CallError>> {
         ready!(self.lookup_gap.get_or_insert_with(|| Box::pin(sleep(LOOKUP_GAP))).as_mut().poll(context));
         self.lookup_gap = None;
-        let Ok(_turn) = self.lookups.clone().try_acquire_owned() else { return Poll::Ready(Ok(())) };
+        let Ok(_turn) = self.lookups.clone().try_acquire_owned() else {
+            self.lookup_gap = self.held.is_some().then(|| Box::pin(sleep(SEARCH_GAP)));
+            return Poll::Ready(Ok(()));
+        };
         if let Some((lookup, held)) = self.lookup.as_mut().zip(self.held.take()) {
             let has_got_further = read_log(&self.driver, || lookup.look_up(&self.store))?;
             match self.submit(held.first_seq, &held.payloads)? {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::ProducerId;
-use crate::limits::CLAIMS_MAX;
+use crate::limits::{CLAIMS_MAX, EARLY_QUESTIONS_MAX};
 
 #[derive(Default)]
 pub struct Claims {
@@ -25,10 +25,25 @@ impl Claims {
 
     /// Whether the receiver has yet to echo that count.
     pub fn is_open(&self, question: u32, asked: &mut u32) -> bool {
-        // One at a time, since others wait for the answer to the last.
-        if *asked < question && self.answered == *asked {
+        if *asked < question && (self.answered == *asked || *asked < EARLY_QUESTIONS_MAX) {
             *asked = question;
         }
         self.answered < question
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_early_questions_overlap_and_no_answer_counts_for_a_later_one() {
+        let (mut claims, mut asked) = (Claims::default(), 0);
+        (0..2 * EARLY_QUESTIONS_MAX).for_each(|_| assert!(claims.is_open(asked + 1, &mut asked)));
+        assert_eq!(asked, EARLY_QUESTIONS_MAX);
+        claims.answered = 1;
+        assert_eq!([1, 2].map(|question| claims.is_open(question, &mut asked)), [false, true]);
+        claims.answered = asked;
+        assert!(claims.is_open(asked + 1, &mut asked) && asked == EARLY_QUESTIONS_MAX + 1);
     }
 }
