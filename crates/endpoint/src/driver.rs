@@ -31,7 +31,7 @@ pub trait Driven: Send + 'static {
 /// The sender or the receiver.
 pub trait Role: Driven {
     type End: Machine;
-    /// How many threads serve its clients (`journal/endpoint-threads.md`).
+    /// How many threads usually serve its clients (`journal/endpoint-threads.md`).
     const CLIENT_THREADS: usize;
 
     fn new(leadership: Leadership<Self::End>, settings: &Settings) -> Self;

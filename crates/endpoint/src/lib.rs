@@ -68,6 +68,8 @@ use crate::access::{Guests, Handles, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.
 const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
+/// With more, the busiest producer's thread or the stream's lock is the limit.
+const CLIENT_THREADS_MAX: usize = 8;
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
 /// has recovered `main`'s log and listens on all its addresses. `lock_folders` is for the other streams.
@@ -183,7 +185,7 @@ fn serve<R: Role>(
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end(), hosted.has_several())), (access.clone(), Guests::of_admin()));
     let first_contact = || member::await_first_contact(driver.clone());
-    let operators = service::start(endpoint.admin, ("operators", 1), for_operators, |listener| {
+    let operators = service::start(endpoint.admin, ("operators", 1..=1), for_operators, |listener| {
         let routes = admin.routes(reloader.clone());
         first_contact().then(|()| for_admins(listener, routes))
     })?;
@@ -202,10 +204,11 @@ fn serve<R: Role>(
         operators: operators.first().clone(),
     };
     opener.start(planned)?;
-    let clients = service::start(endpoint.api, ("clients", R::CLIENT_THREADS), for_clients, |listener| {
-        entrance.send_replace(Some(listener.admitted.clone()));
-        service::grpc(listener, api, budget)
-    })?;
+    let clients =
+        service::start(endpoint.api, ("clients", R::CLIENT_THREADS..=CLIENT_THREADS_MAX), for_clients, |listener| {
+            entrance.send_replace(Some(listener.admitted.clone()));
+            service::grpc(listener, api, budget)
+        })?;
     let kafka_clients = gate.listen(config)?.zip(kafka).map(|(port, kafka)| port.serve(kafka));
     let serving = kafka_clients.into_iter().chain([clients.handles()]).flat_map(|threads| threads.0.to_vec());
     let watching = watch.clone().run(mesh.handle(), Handles(serving.collect()));
