@@ -37,3 +37,19 @@ fn nothing_waits_while_packets_are_rare() -> Outcome {
     assert_eq!([1, 2, 3].map(|seq| submit(world, seq, &[vec![7]])), [1, 1, 1]);
     Ok(())
 }
+
+#[test]
+fn while_packets_are_rare_commits_do_not_run_back_to_back() -> Outcome {
+    let world = &mut world()?;
+    sender(world).set_packet_gap(5 * PACKET_GAP);
+    let now = world.now;
+    assert_eq!(reason(sender(world).handle_submit("early", 1, &[[7]])), None);
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+    let commit = endpoint.poll_job(now, Worker::Commit).unwrap();
+    assert_eq!(reason(endpoint.handle_submit("early", 2, &[[7]])), None);
+    endpoint.handle_done(now, store.run(commit));
+    assert_eq!(submit(world, 3, &[vec![7]]), 0);
+    world.now = now + 5 * PACKET_GAP / 8;
+    assert_eq!(submit(world, 4, &[]), 2);
+    Ok(())
+}
