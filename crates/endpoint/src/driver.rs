@@ -31,8 +31,6 @@ pub trait Driven: Send + 'static {
 /// The sender or the receiver.
 pub trait Role: Driven {
     type End: Machine;
-    /// How many threads usually serve its clients (`journal/endpoint-threads.md`).
-    const CLIENT_THREADS: usize;
 
     fn new(leadership: Leadership<Self::End>, settings: &Settings) -> Self;
     fn leadership(&mut self) -> &mut Leadership<Self::End>;

@@ -29,6 +29,7 @@ mod stream;
 mod term;
 mod watch;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -68,8 +69,9 @@ use crate::access::{Guests, Handles, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.
 const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
-/// With more, the busiest producer's thread or the stream's lock is the limit.
-const CLIENT_THREADS_MAX: usize = 8;
+/// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two. With more
+/// than eight, the busiest producer's thread or the stream's lock is the limit.
+const CLIENT_THREADS: RangeInclusive<usize> = 2..=8;
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
 /// has recovered `main`'s log and listens on all its addresses. `lock_folders` is for the other streams.
@@ -204,11 +206,10 @@ fn serve<R: Role>(
         operators: operators.first().clone(),
     };
     opener.start(planned)?;
-    let clients =
-        service::start(endpoint.api, ("clients", R::CLIENT_THREADS..=CLIENT_THREADS_MAX), for_clients, |listener| {
-            entrance.send_replace(Some(listener.admitted.clone()));
-            service::grpc(listener, api, budget)
-        })?;
+    let clients = service::start(endpoint.api, ("clients", CLIENT_THREADS), for_clients, |listener| {
+        entrance.send_replace(Some(listener.admitted.clone()));
+        service::grpc(listener, api, budget)
+    })?;
     let kafka_clients = gate.listen(config)?.zip(kafka).map(|(port, kafka)| port.serve(kafka));
     let serving = kafka_clients.into_iter().chain([clients.handles()]).flat_map(|threads| threads.0.to_vec());
     let watching = watch.clone().run(mesh.handle(), Handles(serving.collect()));

@@ -16,8 +16,9 @@ use tokio::runtime::Handle;
 
 const REVIEW_GAP: Duration = Duration::from_millis(50);
 /// The work of the fullest usual thread, as a share of its time, from which they spread and down to which they stay so.
-const FULL: f64 = 0.8;
-const NEARLY_FULL: f64 = 0.6;
+/// Requests and answers come in bursts, and at 70% they queue for milliseconds.
+const FULL: f64 = 0.6;
+const NEARLY_FULL: f64 = 0.45;
 
 pub(crate) struct Crew {
     /// Thread `n` relieves the usual thread `n % usual`.
@@ -133,6 +134,6 @@ mod tests {
             let answer = answers.recv().unwrap();
             ids.iter().position(|&id| id == answer).unwrap()
         };
-        assert_eq!([0.7, 0.9, 0.7, 0.5, 0.7].map(where_after), [1, 3, 3, 1, 1]);
+        assert_eq!([0.5, 0.7, 0.5, 0.4, 0.5].map(where_after), [1, 3, 3, 1, 1]);
     }
 }

@@ -31,12 +31,13 @@ pub(crate) struct Threads {
 pub(crate) struct Handles(pub Arc<[Handle]>);
 
 impl Threads {
-    /// `counts` goes from the usual number to the most that a large machine gets.
+    /// Their number goes by the machine's size, within `counts`. Half of them are a reserve, if that leaves the least.
     pub fn start(name: &str, counts: RangeInclusive<usize>, has_handshakes: bool) -> io::Result<Threads> {
         let spare_cores = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(CORES_PER_THREAD);
         let handshakes = has_handshakes.then(|| start_runtime("handshakes", spare_cores.min(HANDSHAKE_THREADS_MAX)));
-        let (usual, most) = counts.into_inner();
-        let count = spare_cores.clamp(usual, most) / usual * usual;
+        let (least, most) = counts.into_inner();
+        let usual = least.max(spare_cores.min(most) / 2);
+        let count = spare_cores.clamp(least, most) / usual * usual;
         let serving: Vec<_> = (0..count).map(|_| start_runtime(name, 1)).collect::<io::Result<_>>()?;
         let crew = Crew::new(serving.iter().map(|runtime| runtime.handle().clone()).collect(), usual);
         Ok(Threads { serving, crew, handshakes: handshakes.transpose()? })

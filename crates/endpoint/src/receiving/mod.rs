@@ -33,7 +33,6 @@ pub struct Receiving {
 
 impl Role for Receiving {
     type End = Receiver;
-    const CLIENT_THREADS: usize = 1;
 
     fn new(leadership: Leadership<Receiver>, _: &Settings) -> Receiving {
         Receiving {

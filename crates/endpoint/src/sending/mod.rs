@@ -40,8 +40,6 @@ impl Sending {
 
 impl Role for Sending {
     type End = Sender;
-    /// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two.
-    const CLIENT_THREADS: usize = 2;
 
     fn new(leadership: Leadership<Sender>, settings: &Settings) -> Sending {
         Sending {
