@@ -30,6 +30,7 @@ mod stream;
 mod term;
 mod watch;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,6 +72,9 @@ use crate::access::{Guests, Handles, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.
 const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
+/// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two. With more
+/// than eight, the busiest producer's thread or the stream's lock is the limit.
+const CLIENT_THREADS: RangeInclusive<usize> = 2..=8;
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
 /// has recovered `main`'s log and listens on all its addresses. `lock_folders` is for the other streams.
@@ -180,7 +184,7 @@ fn serve<R: Role>(
     let (for_clients, for_operators) =
         ((access.clone(), Guests::of_api(node.end(), hosted.has_several())), (access.clone(), Guests::of_admin()));
     let first_contact = || member::await_first_contact(driver.clone());
-    let operators = service::start(endpoint.admin, ("operators", 1), for_operators, |listener| {
+    let operators = service::start(endpoint.admin, ("operators", 1..=1), for_operators, |listener| {
         let routes = admin.routes(reloader.clone());
         first_contact().then(|()| for_admins(listener, routes))
     })?;
@@ -200,7 +204,7 @@ fn serve<R: Role>(
         operators: operators.first().clone(),
     };
     opener.start(planned)?;
-    let clients = service::start(endpoint.api, ("clients", R::CLIENT_THREADS), for_clients, |listener| {
+    let clients = service::start(endpoint.api, ("clients", CLIENT_THREADS), for_clients, |listener| {
         entrance.send_replace(Some(listener.admitted.clone()));
         service::grpc(listener, api, budget)
     })?;
