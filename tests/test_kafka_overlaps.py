@@ -72,16 +72,24 @@ def test_the_first_batch_on_a_new_connection_must_come_again(stack, folder):
     assert stream(site)[1:] == ["a", "b", "c"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/kafkajs-retry-reorders-records.md")
-def test_a_send_that_sleeps_through_the_probe_is_not_overtaken(stack: ExitStack, folder: Path) -> None:
-    """A proxy has lost the first attempt at "b". Its number goes to "c", and "b" wakes only after that is saved."""
+@pytest.mark.parametrize("is_steady", [False, True])
+def test_a_send_that_has_slept_through_an_unseen_outage_is_not_overtaken(
+    stack: ExitStack, folder: Path, is_steady: bool
+) -> None:
+    """A proxy has lost all attempts at "b" for 8 s. Its number goes to "c", whose pauses show how long "b" can sleep."""
     site = Site(stack, folder)
-    first, second = site.bare("sender"), site.bare("sender")
+    first = site.bare("sender")
     own = first.new_id()
     assert attempt(first, own, 0, [b"a"]) == 0
-    insist(second, own, 1, [b"c"])
-    insist(second, own, 2, [b"b"])
-    assert stream(site) != ["a", "c", "b"]
+    time.sleep(8)
+    second, answers = site.bare("sender"), []
+    for pause in [0.3] * 15 if is_steady else [0, 0.3, 0.6, 1.2, 2.4]:
+        time.sleep(pause)
+        answers.append(attempt(second, own, 1, [b"c"]))
+    if is_steady:
+        assert (answers[0], answers[-1], stream(site)) == (AGAIN, 0, ["a", "c"])
+    else:
+        assert (answers, attempt(second, own, 1, [b"b"]), stream(site)) == ([AGAIN] * 5, FENCED, ["a"])
 
 
 def test_no_other_send_gets_the_number_of_one_that_is_to_come_again(stack, folder):

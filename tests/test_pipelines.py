@@ -1,5 +1,6 @@
 """`scree read` and `scree confirm` around a program that is slow, frozen or dead."""
 
+import fcntl
 import json
 import os
 import select
@@ -9,6 +10,7 @@ import signal
 import socket
 import subprocess
 import sys
+import termios
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -366,15 +368,38 @@ def test_a_child_and_all_that_it_has_started_die_with_a_read_that_is_killed(
     assert b"acted" not in read.stderr.read()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/lines-go-stale-in-a-pipe.md")
-def test_no_command_goes_stale_in_the_pipe_of_a_read_that_is_stopped(plant: PlainMesh, stack: ExitStack) -> None:
-    read = follow(stack, plant, "--json")
-    send_commands_that_expire(plant, valid_for=3, count=1)
+@pytest.mark.parametrize("sign", [signal.SIGSTOP, signal.SIGKILL])
+@pytest.mark.parametrize(("options", "valid_for"), [(["--json"], 3), (EXCLUSIVE, 1000)])
+def test_no_command_goes_stale_in_the_pipe_of_a_read_that_is_stopped(
+    plant: PlainMesh, stack: ExitStack, sign: int, options: list[str], valid_for: int
+) -> None:
+    read = follow(stack, plant, *options)
+    send_commands_that_expire(plant, valid_for=valid_for, count=1)
     await_line(read.stdout)
-    read.send_signal(signal.SIGSTOP)
+    read.send_signal(sign)
     stack.callback(read.send_signal, signal.SIGCONT)
     time.sleep(3.5)
-    assert not select.select([read.stdout], [], [], 0)[0] or json.loads(read.stdout.readline())["stale"]
+    assert (os.read(read.stdout.fileno(), 1), read.wait(PATIENCE_S)) == (b"", -signal.SIGKILL)
+
+
+def test_a_line_that_is_begun_outlasts_a_read_that_is_killed(plant: PlainMesh, stack: ExitStack) -> None:
+    send_commands_that_expire(plant, count=3)
+    read = follow(stack, plant, "--batch", "3")
+    eventually(lambda: fcntl.ioctl(read.stdout, termios.FIONREAD, bytes(4))[0] == len(b"open\n" * 3))
+    assert os.read(read.stdout.fileno(), 2) == b"op"
+    read.kill()
+    time.sleep(2)
+    assert read.stdout.read() == b"en\n"
+
+
+def test_a_read_that_is_stopped_for_less_than_its_line_holds_goes_on(plant: PlainMesh, stack: ExitStack) -> None:
+    send_commands_that_expire(plant, count=2)
+    read = follow(stack, plant)
+    await_line(read.stdout)
+    read.send_signal(signal.SIGSTOP)
+    time.sleep(0.5)
+    read.send_signal(signal.SIGCONT)
+    assert [read.stdout.readline() for _ in range(2)] == [b"open\n"] * 2
 
 
 def displace_unseen(plant: PlainMesh, stack: ExitStack, folder: Path, read: subprocess.Popen[bytes]) -> None:
@@ -428,13 +453,19 @@ while read -r mark _; do echo has "$mark" >&2; echo "$mark"; done; touch {folder
         assert had() == ["1:", "2:"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/restored-receiver-has-two-holders.md")
-def test_nor_does_a_pipeline(plant: PlainMesh, stack: ExitStack, folder: Path) -> None:
+@pytest.mark.parametrize("is_refused", [True, False])
+def test_nor_does_a_pipeline(plant: PlainMesh, stack: ExitStack, folder: Path, is_refused: bool) -> None:
     send(plant, 1)
     read = follow(stack, plant, *EXCLUSIVE)
-    read.stdout.readline()
+    mark = read.stdout.readline().split()[0].decode()
     displace_unseen(plant, stack, folder, read)
     assert not (select.select([read.stdout], [], [], 10)[0] and read.stdout.readline().startswith(b"2:"))
+    if is_refused:
+        assert (read.stdout.read(), read.wait(PATIENCE_S)) == (b"", 1)
+        assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"1:")
+    else:
+        assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", mark).returncode == 0
+        assert read.stdout.readline().startswith(b"2:")
 
 
 @pytest.mark.parametrize("batch", [1, 7])

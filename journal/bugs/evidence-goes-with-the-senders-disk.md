@@ -34,3 +34,5 @@ So the sender pushes new cases and a digest, and the receiver speaks only if tha
 **The newest, after all.** It was wrong that the adversary decides how many cases there are: terms do not overlap, and from the thirteenth on each lasts a day. It was also wrong that choosing the newest needs deletion.
 Each end now chooses its last 32 against each key, and keeps all that it was ever given. So each case crosses, unless 32 more follow during one outage, which takes three weeks. A far end that lies
 gets 64 cases for each convicted key in each start, and two more a day. The test is `each_case_of_a_relay_that_offends_for_a_year_crosses`.
+
+**The status and the drain** now [wait for it](../the-last-nine.md#evidence-that-has-not-crossed). The test is `so_do_those_that_it_has_listed_once_the_status_or_a_drain_has_succeeded`.

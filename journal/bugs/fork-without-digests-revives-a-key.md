@@ -73,3 +73,4 @@ A key that such an unpublished `undo` has restored must then be replaced.
 
 **What remains.** A fork that an endpoint had taken before its upgrade stays. A stopped endpoint whose charter of 0.4.0 is overwritten without `scree install` has only its log to compare.
 And `restate --published` vouches for a file that is older than all 21 kept rosters without merging it.
+The last two have since been [mended](../the-last-nine.md#forks-of-040).

@@ -18,3 +18,4 @@ The sender now [probes for a second send](../kafka-asks-or-refuses.md#kafkajs), 
 ## Test
 
 `tests/test_kafka_overlaps.py`.
+The probe has since been [extended to outages that the sender has not seen](../the-last-nine.md#kafkajs).

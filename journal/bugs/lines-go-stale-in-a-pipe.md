@@ -26,3 +26,4 @@
 - **Cost.** A program that follows such a read must read its pipe. Without `--follow`, one that reads only after the exit waits 1 s more.
 - **Mended** by [taking lines back](../answering-for-each-line.md), which replaced all of the estimates above. A burst comes at once with `--batch`, and without it a plain read stops at a message that it has held back for too long.
   The tests are the first dozen in `tests/test_pipelines.py`, and `test_a_burst_that_expires_for_being_given_singly_stops_a_plain_read`.
+- **A read that is killed or stopped** now has [a second process](../the-last-nine.md#lines-in-a-pipe) take its lines back.

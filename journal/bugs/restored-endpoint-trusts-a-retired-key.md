@@ -12,3 +12,4 @@
 and the last three tests of `crates/mesh/tests/gossip/main.rs`.
 
 **What remains** is a limit of any system: see [the argument](../membership-lineage.md#what-no-endpoint-can-know), and [the list](../../docs/security.md#after-a-restore).
+A change that is refused as a fork now [holds the start](../the-last-nine.md#a-restored-endpoint), and that entry says why the answers stay unsigned.

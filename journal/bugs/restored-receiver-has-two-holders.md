@@ -37,3 +37,5 @@ Its case with the sender cut off and a silent successor is expected to fail.
 ## Cost
 
 The sender's copy is a sync later, and has some 80 bytes more for each exclusive name.
+
+A pipeline has since been [made to wait](../the-last-nine.md#a-takeover-that-a-restore-forgets) as `--exec` does.

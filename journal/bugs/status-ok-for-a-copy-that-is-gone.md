@@ -34,3 +34,4 @@ Damage beyond the parity, or in the open file, is still unknown to the status un
 
 `scree scan` has an end read its whole log on demand, and the runbooks call for it. Making that a part of `scree drain` was rejected without being built: a drain is given the
 sender's address alone, and an evacuation cannot wait days for a long log. `nor_does_it_without_one` in `recovery/parity.rs` is expected to fail.
+The open file is now [read twice a minute](../the-last-nine.md#damage-that-no-scan-has-found).

@@ -38,6 +38,15 @@ struct State {
     worst: Outage,
 }
 
+/// When all of a producer's failed sends have woken.
+#[derive(Clone, Copy)]
+pub struct Wakings {
+    /// After the outages of this end.
+    pub seen: Instant,
+    /// After any that it can have had on the way here.
+    pub unseen: Instant,
+}
+
 #[derive(Clone, Copy)]
 struct Outage {
     end: Instant,
@@ -75,11 +84,12 @@ impl Outages {
         tokio::join!(watch, store);
     }
 
-    /// When all sends have woken, of a producer that got its id at that Unix second.
-    pub fn awake_by(&self, front_end: &FrontEnd, born_unix_s: u64) -> Instant {
+    /// Of a producer that got its id at that Unix second.
+    pub fn wakings(&self, front_end: &FrontEnd, born_unix_s: u64) -> Wakings {
         self.is_needed.store(true, Ordering::Relaxed);
-        let Outage { end, length } = self.worst(front_end);
-        Outage { end, length: length.min(age_of(born_unix_s * 1000).saturating_sub(end.elapsed())) }.awake_by()
+        let (Outage { end, length }, age) = (self.worst(front_end), age_of(born_unix_s * 1000));
+        let seen = Outage { end, length: length.min(age.saturating_sub(end.elapsed())) }.awake_by();
+        Wakings { seen, unseen: Outage { end: Instant::now(), length: age }.awake_by() }
     }
 
     fn worst(&self, front_end: &FrontEnd) -> Outage {

@@ -120,8 +120,8 @@ impl Connection {
         let batch = own.and_then(|(_, batch)| records::contents(batch.clone()));
         let (Side::Sender(_, outages), Some(batch)) = (&front_end.side, batch) else { return Ok(()) };
         let seat = Some(host.seat()).filter(|seat| seat.leads()).ok_or(ResponseError::NotLeaderOrFollower)?;
-        let awake_by = outages.awake_by(front_end, producer_id::unix_s(batch.0.producer_id));
-        overlaps.check(Instant::now(), batch, seat.term, awake_by)
+        let wakings = outages.wakings(front_end, producer_id::unix_s(batch.0.producer_id));
+        overlaps.check(Instant::now(), batch, seat.term, wakings)
     }
 
     fn admit(&self, records: Bytes) -> Result<Batch, Refusal> {

@@ -1,15 +1,17 @@
 //! The last issue that an endpoint has run under, so that no restart takes one that does not build on it.
 //!
-//! It is noted beside each copy of the membership log as the name of an empty file, which needs no room.
+//! It is noted beside each copy of the membership log as the name of an empty file, which needs no room. A charter without a digest
+//! is kept whole instead, since only its bytes let an offline CA show that it builds on it.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use scree_base::{Charter, Issue, Verified};
 
+use crate::charter_file::Parts;
 use crate::membership::{FOUNDING_SERIAL, serials};
-use crate::{Config, Standing, folder, output, published};
+use crate::{Config, Standing, folder, output, published, undigested};
 
 /// In every format, a lone end's data folder has the first two from its founding, and a used anchor the others.
 const SIGNS: [&str; 4] = ["checkpoint.0", "checkpoint.1", "anchor.0", "anchor.1"];
@@ -29,7 +31,23 @@ pub fn check(config: &Config, standing: &Standing) -> Result<()> {
         serials::check_serial(noted.serial, serial)?;
         standing.check_has(noted)?;
     }
-    Ok(())
+    let run_under = names.iter().filter_map(|name| serials::parse(name, &standing.charter)).max().unwrap_or(0);
+    let folders = published::folders(config, &standing.charter);
+    folders.iter().try_for_each(|folder| check_overwritten(&kept_charter(folder, standing), standing, run_under))
+}
+
+/// Judges a charter that was copied over the one at `path` as `scree install` would have.
+fn check_overwritten(path: &Path, standing: &Standing, run_under: u64) -> Result<()> {
+    let kept = Parts::read(path).ok().and_then(|parts| parts.verify(standing.charter.signer()).ok());
+    let Some(kept) = kept.filter(|it| it.charter.edition.serial >= run_under) else { return Ok(()) };
+    let installed = Standing::install(&kept, standing.installed.clone(), standing.log.clone());
+    installed
+        .map(drop)
+        .with_context(|| format!("this node's last charter is {}, which `--published` takes", path.display()))
+}
+
+fn kept_charter(folder: &Path, Standing { charter, .. }: &Standing) -> PathBuf {
+    folder.join(format!("undigested-{}-{}", charter.signer(), charter.node))
 }
 
 /// Whether anything tells how far an endpoint had come. If not, its charter may be from before any withdrawal.
@@ -70,8 +88,17 @@ pub(crate) fn has_run_under(config: &Config, charter: &Verified<Charter>) -> boo
 }
 
 /// Wherever it can.
-pub(crate) fn write(config: &Config, standing: &Standing) {
-    let Some(head @ Issue { serial, digest: Some(digest) }) = standing.lineage.head() else { return };
+pub fn write(config: &Config, standing: &Standing) {
+    let folders = published::folders(config, &standing.charter);
+    let Some(head @ Issue { serial, digest: Some(digest) }) = standing.lineage.head() else {
+        let bytes = undigested::name_of(&standing.installed).map(|_| standing.installed.to_bytes());
+        for (path, bytes) in folders.iter().map(|folder| kept_charter(folder, standing)).zip(bytes.iter().cycle()) {
+            if !fs::read(&path).is_ok_and(|kept| kept == *bytes) {
+                output::put(&path, bytes).ok();
+            }
+        }
+        return;
+    };
     let write = |folder: &Path| {
         let note = folder.join(format!("{}{serial}-{digest}", prefix(standing)));
         if !note.exists() {
@@ -79,11 +106,12 @@ pub(crate) fn write(config: &Config, standing: &Standing) {
             output::sync(&note)?;
             let is_stale =
                 |name: &&String| parse(name, standing).is_some_and(|it| it != head && standing.lineage.has(it));
+            fs::remove_file(kept_charter(folder, standing)).ok();
             folder::list(folder)?.iter().filter(is_stale).try_for_each(|name| fs::remove_file(folder.join(name)))?;
         }
         anyhow::Ok(())
     };
-    published::folders(config, &standing.charter).iter().for_each(|folder| _ = write(folder));
+    folders.iter().for_each(|folder| _ = write(folder));
 }
 
 /// A folder that cannot be listed is for the start to refuse, which can tell what it is needed for.

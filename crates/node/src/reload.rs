@@ -17,6 +17,7 @@ use scree_net::{Clock, Identity};
 
 use crate::courier::Courier;
 use crate::expiry::{DAY_S, Expiry};
+use crate::key_file::NodeKey;
 use crate::{Config, Standing, charter_file, input, issue_notes, key_file, key_notes, next_key, process, published};
 
 /// A charter that is due for renewal earns one line in the log a day.
@@ -197,13 +198,23 @@ impl Reloader {
     }
 
     fn tell_if_informed(&mut self) {
-        let Some(then) = self.on_informed.take_if(|_| self.gossip.is_informed()) else { return };
+        let is_informed = self.on_informed.is_some() && self.gossip.is_informed() && !self.has_refused_a_retirement();
+        let Some(then) = self.on_informed.take_if(|_| is_informed) else { return };
         let awaited = self.gossip.awaited_neighbours();
         if !awaited.is_empty() {
             let (count, first) = (awaited.len(), awaited.iter().take(NAMES_LOGGED_MAX).join(" "));
             tracing::info!(count, first, "goes on without the membership log of some neighbours, and keeps asking");
         }
         then();
+    }
+
+    /// A fork cannot be taken, but the root has signed it all the same. What it has withdrawn may be a thief's.
+    fn has_refused_a_retirement(&self) -> bool {
+        let Standing { charter, log, .. } = &self.standing;
+        let refused = Some(self.gossip.log()).filter(|heard| heard.serial() > log.serial());
+        let withdrawn = refused.and_then(|it| it.lineage().ok()).unwrap_or_default().withdrawn;
+        let far_end = if self.config.node.end() == NodeId::SENDER { NodeId::RECEIVER } else { NodeId::SENDER };
+        charter.accepted_of_end(far_end).any(|it| withdrawn.contains(&NodeKey(it.unverified().keys).fingerprint()))
     }
 
     /// Takes up any further change that the gossip has.

@@ -12,7 +12,7 @@ use scree_base::{BadLog, Change, ChangeLog, Charter, Lineage, NodeId, PublicKeys
 use scree_node::charter_file::CharterFile;
 use scree_node::layout::{MEMBERSHIP, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path};
 use scree_node::membership::{Member, OfflineCa, Roster, serials};
-use scree_node::{Config, Standing, charter_file, key_file, published};
+use scree_node::{Config, Standing, charter_file, issue_notes, key_file, published};
 use tempfile::TempDir;
 
 fn root() -> SecretKey {
@@ -253,16 +253,51 @@ fn a_fork_of_issues_without_digests_brings_no_key_back() {
     }
 }
 
-/// The withdrawal came by hand, and a fork's charter is copied over it. See `journal/bugs/fork-without-digests-revives-a-key.md`.
+/// The withdrawal came by hand, and a fork's charter is copied over it, with the same serial or a later one.
 #[test]
-#[should_panic(expected = "the withdrawn key is back")]
 fn nor_does_one_whose_charter_overwrites_the_only_trace_of_the_withdrawal() {
-    let (dirs, mut rng) = twins();
+    let ((dirs, mut rng), machine) = (twins(), tempfile::tempdir().unwrap());
     let [office, backup] = dirs.each_ref().map(TempDir::path);
+    let endpoint = toml::from_str("api = '127.0.0.1:1'\nadmin = '127.0.0.1:2'\ndata = 'data'").unwrap();
+    let config = Config::new(NodeId::RECEIVER, address(&mut rng), Some(endpoint));
+    let config = Config { path: machine.path().join("config.toml"), ..config };
+    let start = |dir| {
+        let standing = Standing::resolve(receivers_file(dir), ChangeLog::default())?;
+        issue_notes::check(&config, &standing)?;
+        published::begin(&config, &standing.charter).map(|()| issue_notes::write(&config, &standing))
+    };
     issue_undigested(office, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
-    (0..2).for_each(|_| _ = issue_undigested(backup, |_| {}));
-    Standing::resolve(receivers_file(office), ChangeLog::default()).unwrap();
-    assert!(Standing::resolve(receivers_file(backup), ChangeLog::default()).is_err(), "the withdrawn key is back");
+    (0..2).for_each(|_| start(office).unwrap());
+    for _ in 0..2 {
+        issue_undigested(backup, |offline_ca| offline_ca.roster.expires_unix_s += 1);
+        assert!(start(backup).is_err(), "the withdrawn key is back");
+    }
+    let refusal = start(backup).unwrap_err().to_string();
+    let kept = refusal.split([' ', ',']).find(|word| word.starts_with('/')).unwrap();
+    issue(backup, |offline_ca| offline_ca.restate([kept.as_ref()]).unwrap());
+    start(backup).unwrap();
+    let [meant, restated] =
+        [office, backup].map(|dir| OfflineCa::open(dir).unwrap().roster.members[&NodeId::SENDER].key);
+    assert!(meant == restated && start(office).is_err());
+}
+
+#[test]
+fn restate_vouches_for_no_file_that_is_too_old_to_merge_and_has_withdrawn_something() {
+    for case in ["key", "relay", "neither"] {
+        let (dirs, mut rng) = twins();
+        let [office, backup] = dirs.each_ref().map(TempDir::path);
+        issue_undigested(office, |offline_ca| match case {
+            "key" => replace(offline_ca, NodeId::SENDER, &mut rng),
+            "relay" => offline_ca.roster.remove(NodeId::relay(0)).unwrap(),
+            _ => {}
+        });
+        (0..25)
+            .for_each(|_| _ = issue_undigested(backup, |offline_ca| replace(offline_ca, NodeId::relay(1), &mut rng)));
+        for paper in [office.join(MEMBERSHIP), charter_path(office, NodeId::RECEIVER)] {
+            let outcome = OfflineCa::open(backup).unwrap().restate([paper.as_path()]);
+            assert_eq!(outcome.is_ok(), case == "neither", "{case}: {outcome:?}");
+        }
+    }
 }
 
 #[test]

@@ -2,14 +2,16 @@
 
 mod count_gate;
 mod own_counts;
+mod shared_names;
 pub mod submit;
 mod switchboard;
 
 use std::time::Duration;
 
 use scree_base::Instant;
-use scree_stream::{Answer, Endpoint, Refusal, Sender, Settings};
+use scree_stream::{Answer, Endpoint, ProducerId, Refusal, Sender, Settings, Unmatched};
 
+use self::shared_names::SharedNames;
 use self::switchboard::{Mailbox, Switchboard};
 use crate::driver::{Driven, Role};
 use crate::gauge::Gauge;
@@ -20,6 +22,7 @@ pub struct Sending {
     pub switchboard: Switchboard,
     /// As of the last request. Refusals then say nothing of the window.
     pub is_closed: bool,
+    shared_names: SharedNames,
     gauge: Gauge,
     has_logged_loss: bool,
 }
@@ -36,6 +39,14 @@ impl Sending {
         to.put(answer);
         refusal
     }
+
+    /// It ends a call without a bookmark.
+    pub fn note_unmatched(&mut self, now: Instant, name: &str, unmatched: &Unmatched) {
+        if unmatched.is_other {
+            self.shared_names.insert(ProducerId::of(name));
+        }
+        self.pass_on(now, Some(unmatched.clone().into()), &Mailbox::default(), false);
+    }
 }
 
 impl Role for Sending {
@@ -48,6 +59,7 @@ impl Role for Sending {
             leadership,
             switchboard: Switchboard::default(),
             is_closed: false,
+            shared_names: SharedNames::default(),
             gauge: Gauge::new(settings),
             has_logged_loss: false,
         }

@@ -284,7 +284,7 @@ impl Call {
             return Err(Cause::BadRequest.with("`after` belongs in a call's first request, without payloads"));
         }
         match &self.producer {
-            None => self.begin(producer, after)?,
+            None => self.begin(producer, after, after.is_none() && payloads.is_empty())?,
             Some(served) if *served == producer => {}
             Some(_) => {
                 return Err(Cause::BadRequest.with("one call serves one producer: open another call for another name"));
@@ -318,10 +318,13 @@ impl Call {
         self.lookup_gap.take_if(|_| self.needs_lookup_since.is_none_or(|since| since.elapsed() < LOOKUP_DELAY_MAX));
     }
 
-    fn begin(&mut self, producer: String, after: Option<Bookmark>) -> Result<(), CallError> {
+    fn begin(&mut self, producer: String, after: Option<Bookmark>, is_question: bool) -> Result<(), CallError> {
         self.rights.require(Right::Submit(&producer))?;
         self.driver.drive(|sending, _| {
             let sender = sending.leadership.machine(self.term.number)?;
+            if is_question {
+                sending.shared_names.check_question(&producer)?;
+            }
             if after.is_some_and(|after| sender.may_be_behind(&producer, after.seq)) {
                 return Err(Cause::Unavailable.with(
                     "this sender knows of fewer messages than the bookmark, and asks whether another has taken over",
@@ -363,7 +366,7 @@ impl Call {
                 Poll::Pending => return Ok(Poll::Pending),
                 Poll::Ready(Ok(answer)) => answer,
                 Poll::Ready(Err(unmatched)) => {
-                    sending.pass_on(now, Some(unmatched.clone().into()), &Mailbox::default(), false);
+                    sending.note_unmatched(now, self.producer.as_deref().unwrap_or_default(), &unmatched);
                     return Err(end_of_call(unmatched));
                 }
             };
@@ -439,10 +442,13 @@ impl Call {
         };
         ready!(gap.as_mut().poll(context));
         let mut compared = Poll::Ready(Ok(()));
-        self.correction_gap = self.driver.drive(|sending, _| {
+        self.correction_gap = self.driver.drive(|sending, now| {
             let sender = sending.leadership.machine(self.term.number).ok()?;
             compared = sender.compare_refused(lookup, &mut self.refused);
             if compared != Poll::Ready(Ok(())) {
+                if let Poll::Ready(Err(unmatched)) = &compared {
+                    sending.note_unmatched(now, producer, unmatched);
+                }
                 return Some(Box::pin(sleep(LOOKUP_GAP)));
             }
             let mut answer = sender.handle_submit(producer, Refusal::UNKNOWN_SEQ, &[[]])?;
@@ -545,7 +551,7 @@ fn sender_now<'a>(sending: &'a mut Sending, term: &Term, intake: &IntakeSwitch) 
     Ok(sender)
 }
 
-fn end_of_call(Unmatched { reason, detail }: Unmatched) -> CallError {
+fn end_of_call(Unmatched { reason, detail, .. }: Unmatched) -> CallError {
     match reason {
         Reason::Conflict => Cause::Conflict.with(detail),
         Reason::Unverifiable => Cause::Refused.with(detail),

@@ -2,7 +2,7 @@
 //!
 //! Each end chooses the newest cases of its list, and deletes none, so each case crosses while it is new. The sender passes
 //! on new ones, and now and then a digest of its choice. Only if that differs does the receiver answer, and then each sends
-//! what the other lacks. Any note may be lost.
+//! what the other lacks. While the receiver has not shown that it has stored all, the sender asks instead. Any note may be lost.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +32,7 @@ const CASES_PER_NOTE: usize = 16;
 /// Between digests. It doubles from the first to the second while nothing changes.
 const DIGEST_GAP_MIN: Duration = Duration::from_secs(1);
 const DIGEST_GAP_MAX: Duration = Duration::from_secs(600);
+const QUESTION_GAP_MAX: Duration = Duration::from_secs(8);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Note {
@@ -40,6 +41,8 @@ pub enum Note {
     Chosen(BTreeSet<CaseId>),
     /// As they are stored.
     Cases(Vec<Vec<u8>>),
+    /// For the receiver's choice.
+    Question,
 }
 
 pub struct CaseMirror {
@@ -49,6 +52,8 @@ pub struct CaseMirror {
     chosen: BTreeMap<CaseId, Archived>,
     /// What the far end has chosen, or is taken to have.
     theirs: BTreeSet<CaseId>,
+    /// What it has said that it has.
+    copied: BTreeSet<CaseId>,
     owes_choice: bool,
     digest_at: Instant,
     digest_gap: Duration,
@@ -69,9 +74,9 @@ fn order_of(exclusion: &Exclusion) -> Order {
 
 impl CaseMirror {
     pub fn new(is_sender: bool, root: PublicKey) -> CaseMirror {
-        let (keys, chosen, theirs) = Default::default();
+        let (keys, chosen, theirs, copied) = Default::default();
         let (digest_at, digest_gap) = (Instant::START, DIGEST_GAP_MIN);
-        CaseMirror { is_sender, root, keys, chosen, theirs, owes_choice: false, digest_at, digest_gap }
+        CaseMirror { is_sender, root, keys, chosen, theirs, copied, owes_choice: false, digest_at, digest_gap }
     }
 
     /// Once for each case.
@@ -96,16 +101,23 @@ impl CaseMirror {
     /// The far end may be another machine now. The digest will tell.
     pub fn handle_session(&mut self, now: Instant) {
         self.theirs = self.chosen.keys().copied().collect();
+        self.copied.clear();
         self.compare_soon(now);
+    }
+
+    /// Whether the far end has said, in this session, that it has stored all that is chosen.
+    pub fn is_copied(&self) -> bool {
+        self.chosen.keys().all(|id| self.copied.contains(id))
     }
 
     /// Returns the cases that are to be stored.
     pub fn handle_note(&mut self, now: Instant, note: Note) -> Vec<Case> {
         match note {
             Note::Digest(digest) => self.owes_choice |= !self.is_sender && digest != self.digest(),
+            Note::Question => self.owes_choice |= !self.is_sender,
             Note::Chosen(theirs) => {
                 self.owes_choice |= self.is_sender && theirs.iter().any(|id| !self.chosen.contains_key(id));
-                self.theirs = theirs;
+                (self.copied, self.theirs) = (theirs.clone(), theirs);
             }
             Note::Cases(cases) => {
                 let cases = cases.iter().take(CASES_PER_NOTE).filter_map(|case| decode_case(case).ok());
@@ -132,7 +144,10 @@ impl CaseMirror {
         }
         let owed = self.owed().take(CASES_PER_NOTE).collect_vec();
         self.digest_at = now + self.digest_gap;
-        if owed.is_empty() {
+        if owed.is_empty() && !self.is_copied() {
+            self.digest_gap = QUESTION_GAP_MAX.min(2 * self.digest_gap);
+            return Some(Note::Question);
+        } else if owed.is_empty() {
             self.digest_gap = DIGEST_GAP_MAX.min(2 * self.digest_gap);
             return Some(Note::Digest(self.digest()));
         }
@@ -249,8 +264,21 @@ mod tests {
             ends[0].store(Instant::START, &[offence(2, 200)]);
             meet(&mut ends, || rng.random_ratio(1, 3));
             assert_eq!(ends.each_ref().map(End::counts), [[CASES_PER_KEY, 1, 1]; 2]);
-            assert!(matches!(meet(&mut ends, || false), [..200, 0]));
+            assert!(matches!(meet(&mut ends, || false), [..200, 1]));
         }
+    }
+
+    #[test]
+    fn a_case_counts_as_copied_only_once_the_receiver_has_said_that_it_has_stored_it() {
+        let mut ends = [true, false].map(End::new);
+        ends[0].store(Instant::START, &[offence(0, 0)]);
+        let mut notes = 0;
+        meet(&mut ends, || (notes += 1, notes > 3).1);
+        assert_eq!((ends[1].counts(), ends[0].0.is_copied()), (vec![1], false));
+        meet(&mut ends, || false);
+        assert!(ends[0].0.is_copied());
+        ends[0].store(Instant::START, &[offence(1, 0)]);
+        assert!(!ends[0].0.is_copied());
     }
 
     #[test]

@@ -55,15 +55,17 @@ impl Worker {
         loop {
             std::thread::sleep(LOOK_GAP);
             let (now, session) = (clock.now(), session());
+            let count = self.exclusions.count();
             self.read_new_cases(now);
             if session != last_session {
-                self.mirror.handle_session(now);
+                session.iter().for_each(|_| self.mirror.handle_session(now));
                 last_session = session;
             }
             // One at a time, so that the mirror hears what has been stored before it takes many more.
             if let Some(note) = notes.try_recv().ok().and_then(|note| decode(&note.join()).ok()) {
                 self.mirror.handle_note(now, note).into_iter().for_each(|case| self.exclusions.take_over(case));
             }
+            self.exclusions.set_copied(if self.mirror.is_copied() { count } else { 0 });
             if last_session.is_some()
                 && self.mirror.has_note(now)
                 && self.is_lane_idle()

@@ -1,6 +1,7 @@
 //! Turns the mesh endpoint's convictions into terms that outlast a restart. The evidence is kept on disk alone.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -56,6 +57,8 @@ pub struct Exclusions {
     stored: watch::Receiver<Stored>,
     /// Held while the disk is read, so that any number of viewers cost the memory of one volume.
     reading: Arc<Mutex<()>>,
+    /// The last [`Exclusions::count`] of which the far end is known to have all.
+    copied: Arc<AtomicUsize>,
 }
 
 impl Exclusions {
@@ -72,7 +75,8 @@ impl Exclusions {
         let ((inputs, queue), stored) = (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), clerk.publish.subscribe());
         thread::Builder::new().name("exclusions".into()).spawn(move || clerk.run(&queue))?;
         let update_room = Arc::new(Semaphore::new(UPDATES_QUEUED_MAX));
-        let exclusions = Exclusions { inputs, update_room, mesh_endpoint, stored, reading: Arc::default() };
+        let (reading, copied) = Default::default();
+        let exclusions = Exclusions { inputs, update_room, mesh_endpoint, stored, reading, copied };
         exclusions.enforce_all();
         Ok(exclusions)
     }
@@ -118,6 +122,15 @@ impl Exclusions {
 
     pub fn count(&self) -> usize {
         self.stored.borrow().count
+    }
+
+    pub(super) fn set_copied(&self, count: usize) {
+        self.copied.store(count, Ordering::Relaxed);
+    }
+
+    /// Whether this site may go without a loss of evidence. Only a leading sender finds that out.
+    pub fn is_copied(&self) -> bool {
+        self.count() <= self.copied.load(Ordering::Relaxed)
     }
 
     pub async fn evidence(&self, id: String) -> io::Result<Option<Evidence>> {

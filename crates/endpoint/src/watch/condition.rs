@@ -33,6 +33,8 @@ pub fn condition_of(finding: &Finding) -> Condition {
         | "expiring" => Condition::Sound,
         // Both ends know of these.
         "data_lost" | "reader_refused" => Condition::Sound,
+        // No message is at stake.
+        "evidence_uncopied" => Condition::Sound,
         // The member's own findings count in its place.
         "member_unwell" => Condition::Sound,
         _ => Condition::Troubled,

@@ -13,6 +13,8 @@ use super::spares::DisjointPaths;
 pub use crate::finding::{Finding, Health};
 use crate::gauge::Window;
 
+/// `scree drain` waits for its end.
+pub const UNCOPIED_EVIDENCE: &str = "evidence_uncopied";
 /// Longer than the mesh takes to find its way round a failure.
 const SILENCE_S: f32 = 1.5;
 /// Exceeds the silence by more than a survey's age, so that a stall is never put down to slowness for want of news.
@@ -45,6 +47,8 @@ pub struct Facts<'a> {
     pub ages: Ages,
     pub probe_failure: Option<&'a str>,
     pub has_anchor_moved: bool,
+    /// Of a sender's site.
+    pub has_uncopied_evidence: bool,
     pub disk_free_bytes: Option<u64>,
     /// The thread that the next sample waits for.
     pub awaited: &'a str,
@@ -114,8 +118,15 @@ impl Facts<'_> {
             self.refused_kafka_client.clone(),
             self.lagging_readers.clone(),
         ];
-        let last =
-            [self.one_copy(), self.moved_anchor(), self.fallback(), self.few_paths(), self.expiry(), self.names()];
+        let last = [
+            self.one_copy(),
+            self.uncopied_evidence(),
+            self.moved_anchor(),
+            self.fallback(),
+            self.few_paths(),
+            self.expiry(),
+            self.names(),
+        ];
         let own: Vec<Finding> = first.iter().chain(&last).flatten().cloned().collect();
         let of_members = self.group.into_iter().flat_map(|(node, group)| group.findings(node, &own));
         let all = first.into_iter().flatten().chain(of_members).chain(last.into_iter().flatten());
@@ -337,6 +348,13 @@ impl Facts<'_> {
         is_backfilling.then(|| warning("one_copy", words.to_owned()))
     }
 
+    fn uncopied_evidence(&self) -> Option<Finding> {
+        let words = "The receiver may lack the newest evidence. Give up this site only once it has it, or after you \
+                     have fetched what `/exclusions` lists.";
+        let leads = self.group.is_none_or(|(own, group)| group.leader == Some(own));
+        (self.has_uncopied_evidence && leads).then(|| warning(UNCOPIED_EVIDENCE, words.to_owned()))
+    }
+
     fn expiry(&self) -> Option<Finding> {
         self.first_expiry.is_near().then(|| warning("expiring", format!("Renewal is due: {}.", self.first_expiry)))
     }
@@ -386,6 +404,7 @@ mod tests {
             ages,
             probe_failure: None,
             has_anchor_moved: false,
+            has_uncopied_evidence: false,
             disk_free_bytes: None,
             awaited: "mesh",
             has_fast_router: true,

@@ -43,7 +43,7 @@ use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 
 use self::findings::{Ages, Facts};
-pub use self::findings::{Finding, Health, critical, warning};
+pub use self::findings::{Finding, Health, UNCOPIED_EVIDENCE, critical, warning};
 pub use self::group::Group;
 pub use self::metrics::Families;
 use self::probe::Probe;
@@ -260,6 +260,7 @@ impl<R: Role> Watch<R> {
             ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
+            has_uncopied_evidence: window.is_some() && self.further_stream.is_none() && !self.exclusions.is_copied(),
             disk_free_bytes: probe.free_bytes,
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,

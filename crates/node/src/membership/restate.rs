@@ -1,12 +1,15 @@
 //! How an offline CA takes over what the mesh has and it lacks.
 
-use anyhow::{Context, Result};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use scree_base::{Change, Charter, Enrolment, Lineage, NodeId};
 
 use super::history::History;
 use super::{Member, Roster};
 use crate::dossier::Paper;
+use crate::key_file::NodeKey;
 
 /// Gives the rosters that the papers have come to. Adds to `forked` the serials without a digest that one of them lacks.
 pub(super) fn take_over(
@@ -37,8 +40,9 @@ pub(super) fn take_over(
         let kept = if is_behind { Some(own.clone()) } else { history.newest_roster(is_base)? };
         let merged = history.merged_rosters()?.into_iter().chain(learned.iter().cloned()).filter(is_base);
         let base = merged.chain(kept).max_by_key(|it| (it.serial, it.lineage.issues.len()));
-        // Without a digest, an issue that is older than all kept rosters can only be taken on trust.
+        // Without a digest, an issue that is older than all kept rosters cannot be merged, so it must have nothing to add.
         if base.is_none() && own.lineage.builds_on(&lineage) && head.serial < own.serial {
+            check_has_withdrawals(own, paper)?;
             continue;
         }
         let base = base.context(
@@ -69,6 +73,30 @@ pub(super) fn take_over(
     // A relay heeds no log below the serial of its charter.
     own.serial = own.serial.max(highest);
     Ok(learned)
+}
+
+/// Fails if the paper shows that a key or a relay has been withdrawn which `own` may still trust.
+fn check_has_withdrawals(own: &Roster, paper: &Paper) -> Result<()> {
+    let changes = match paper {
+        Paper::Log(log) => log.changes().collect(),
+        Paper::Charter(file) => vec![statement(&file.charter, Lineage::default(), own, &[])?],
+    };
+    let (known, linked) = (&own.present_and_withdrawn_keys() | &own.undone_keys, own.linked_nodes());
+    let words = "a file is older than all kept rosters, so it cannot be merged, and it";
+    for (node, enrolment) in BTreeMap::from_iter(changes.iter().flat_map(|change| &change.members)) {
+        let key = NodeKey(enrolment.certificate.unverified().keys);
+        ensure!(
+            known.contains(&key.fingerprint()),
+            "{words} gives {node} a key that this offline CA does not know: replace that node's key, list {} under \
+             `retired_keys` in the roster, and restate again",
+            String::from(key)
+        );
+    }
+    for (node, neighbours) in BTreeMap::from_iter(changes.iter().flat_map(|change| &change.links)) {
+        let is_back = neighbours.is_empty() && linked.contains(node);
+        ensure!(!is_back, "{words} has {node} without links: remove that relay, and restate again");
+    }
+    Ok(())
 }
 
 /// Whether a roster says all that the paper had said by its serial. Only an issue without a digest can fail in that.

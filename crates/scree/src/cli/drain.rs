@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use scree_base::NodeId;
-use scree_endpoint::{STREAM_FINDINGS, StreamSummary, Summary};
+use scree_endpoint::{STREAM_FINDINGS, StreamSummary, Summary, UNCOPIED_EVIDENCE};
 use scree_node::process::printable;
 use scree_stream::State;
 
@@ -76,6 +76,7 @@ impl Drain {
     fn await_saved(&self) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.wait.into());
         loop {
+            let mut lack = "accepted messages may still be unsaved";
             if let Ok(answers) = self.admins.ask_all() {
                 let Status { state, summary, .. } = &answers[0].status;
                 let is_open =
@@ -94,10 +95,13 @@ impl Drain {
                     );
                 }
                 if is_drained(&answers, &self.without) {
-                    return outln!("All that was accepted is saved, {}.", positions(&answers[0].status));
+                    if summary.findings.iter().all(|it| it.reason != UNCOPIED_EVIDENCE) {
+                        return outln!("All that was accepted is saved, {}.", positions(&answers[0].status));
+                    }
+                    lack = "all messages are saved, but the receiver may lack evidence";
                 }
             }
-            ensure!(Instant::now() < deadline, "accepted messages may still be unsaved; `scree status` says why");
+            ensure!(Instant::now() < deadline, "{lack}; `scree status` says why");
             std::thread::sleep(LOOK_GAP);
         }
     }

@@ -103,6 +103,9 @@ pub enum Command {
     /// Kill a process group once standard input ends. `read --exec` runs it
     #[command(hide = true)]
     Ward(read::Ward),
+    /// Take lines back for a read that is killed or stopped. `read` runs it
+    #[command(hide = true)]
+    Guard(read::Guard),
     /// Say how far a named reader has processed the stream, which lets the endpoints prune it
     Confirm(readers::Confirm),
     /// End the refusal of a named reader that claimed a message that the stream lacks
@@ -159,6 +162,7 @@ impl Command {
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),
             Command::Ward(ward) => ward.run(),
+            Command::Guard(guard) => guard.run(),
             Command::Confirm(confirm) => run_client(confirm.run()),
             Command::ResetReader(reset) => run_client(reset.run()),
             Command::Tunnel(tunnel) => run_client(tunnel.run()),

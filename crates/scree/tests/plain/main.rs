@@ -30,6 +30,7 @@ mod publishing;
 mod reading;
 mod replacements;
 mod restores;
+mod rollbacks;
 mod salvage;
 mod saved_files;
 mod sending;

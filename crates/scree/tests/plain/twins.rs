@@ -159,13 +159,23 @@ async fn run_plain(mesh: &Mesh, first_seq: u64, letters: &str) -> Result<u64, Co
     Ok(saved)
 }
 
-/// The question has the bytes of the other program's. See `journal/comparing-repeats.md`.
 #[tokio::test]
-#[should_panic(expected = "another's message passes for its own")]
 async fn a_plain_producer_that_asks_anew_after_a_conflict_is_not_told_that_its_message_is_saved() {
     let mesh = Mesh::running();
     mesh.succeed("send", "caught up\n");
     assert_eq!([run_plain(&mesh, 1, "a").await, run_plain(&mesh, 1, "x").await], [Ok(1), Err(Code::AlreadyExists)]);
+    assert_eq!(run_plain(&mesh, 1, "").await, Err(Code::AlreadyExists));
+    assert_eq!(run(&mesh, Bookmark::default(), "ab").await.unwrap().saved_through, 2);
+}
+
+/// Its own message 1 has never arrived, so its question has the bytes and the past of the other program's. See
+/// `journal/comparing-repeats.md`.
+#[tokio::test]
+#[should_panic(expected = "another's message passes for its own")]
+async fn nor_is_one_whose_message_was_lost_on_the_way() {
+    let mesh = Mesh::running();
+    mesh.succeed("send", "caught up\n");
+    assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
     assert_ne!(run_plain(&mesh, 1, "").await, Ok(1), "another's message passes for its own");
 }
 

@@ -465,20 +465,24 @@ fn they_outlast_its_whole_machine_too() {
     assert!(mesh.get_bytes("sender", &path) == (200, evidence));
 }
 
-/// See `journal/bugs/evidence-goes-with-the-senders-disk.md`.
+/// The machine goes at the very moment at which the status or the drain lets it.
 #[test]
-#[should_panic(expected = "the evidence is lost")]
-fn so_do_those_that_it_has_listed_before_they_could_cross() {
-    let mut mesh = Mesh::init();
-    let (path, evidence) = convict(&mesh, "r0");
-    mesh.start("sender");
-    assert!(mesh.get_bytes("sender", &path) == (200, evidence.clone()));
-    mesh.kill("sender");
-    ["data", "config.anchor"].iter().for_each(|it| fs::remove_dir_all(mesh.path("sender").join(it)).unwrap());
-    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
-    mesh.start_all();
-    mesh.succeed("send", "from the new machine\n");
-    assert!(mesh.get_bytes("receiver", &path) == (200, evidence), "the evidence is lost");
+fn so_do_those_that_it_has_listed_once_the_status_or_a_drain_has_succeeded() {
+    for drains in [false, true] {
+        let mut mesh = Mesh::init();
+        let (path, evidence) = convict(&mesh, "r0");
+        mesh.start("sender");
+        assert!(mesh.get_bytes("sender", &path) == (200, evidence.clone()));
+        assert!(mesh.get("sender", "/status").1.contains("evidence_uncopied"));
+        ["r0", "r1", "r2", "r3", "receiver"].into_iter().for_each(|node| mesh.start(node));
+        match drains {
+            true => mesh.succeed(&format!("drain --at {}", mesh.config("sender").endpoint.unwrap().admin), ""),
+            false => mesh.await_ok(&["sender"]),
+        };
+        ["sender", "receiver"].into_iter().for_each(|node| mesh.kill(node));
+        mesh.start("receiver");
+        assert!(mesh.get_bytes("receiver", &path) == (200, evidence), "the evidence is lost");
+    }
 }
 
 #[test]

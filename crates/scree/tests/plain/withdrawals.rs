@@ -253,22 +253,34 @@ fn a_member_that_is_deployed_afresh_takes_no_part_while_it_trusts_a_withdrawn_ke
 
 #[test]
 fn an_endpoint_that_is_restored_whole_takes_nothing_under_a_key_that_a_slow_neighbour_knows_to_be_retired() {
-    restore_beside_a_thief(|_| thread::sleep(SILENCE_WAIT / 2));
+    restore_beside_a_thief(false, |_| thread::sleep(SILENCE_WAIT / 2));
+}
+
+#[test]
+fn nor_if_it_has_to_refuse_that_change_as_a_fork() {
+    restore_beside_a_thief(true, |_| {});
 }
 
 /// See `journal/bugs/restored-endpoint-trusts-a-retired-key.md`.
 #[test]
 #[should_panic(expected = "the retired key has counted")]
 fn nor_if_that_neighbour_is_silent_for_longer() {
-    restore_beside_a_thief(|mesh| wait_until("the thief gets in", || mesh.status("receiver")["synced_through"] == 2));
+    restore_beside_a_thief(false, |mesh| {
+        wait_until("the thief gets in", || mesh.status("receiver")["synced_through"] == 2)
+    });
 }
 
 /// The one neighbour that knows of the thief's retirement is silent during `silence`.
-fn restore_beside_a_thief(silence: impl FnOnce(&Mesh)) {
+fn restore_beside_a_thief(is_forked: bool, silence: impl FnOnce(&Mesh)) {
     let mut mesh = enrolled_mesh("tcp");
     mesh.succeed("send", "first\n");
     ["sender", "r2", "r3", "receiver"].into_iter().for_each(|node| mesh.kill(node));
     mesh.copy_folder(&mesh.path("receiver"), &mesh.path("backup"));
+    if is_forked {
+        mesh.copy_folder(&mesh.path("office"), &mesh.path("fork"));
+        mesh.succeed("member --dir fork renew --days 900", "");
+        fs::copy(mesh.path("fork/receiver/charter"), mesh.path("backup/charter")).unwrap();
+    }
     mesh.start("receiver");
     keygen(&mesh, "spare");
     member(&mesh, "replace sender --key spare.pub");
@@ -287,6 +299,7 @@ fn restore_beside_a_thief(silence: impl FnOnce(&Mesh)) {
     silence(&mesh);
     mesh.signal("r1", Signal::CONT);
     wait_until("it has the change", || mesh.status("receiver")["charter_serial"] == 2);
+    wait_until("it has refused it", || !is_forked || mesh.log("receiver").contains("refuses the membership log"));
     // What the thief has sent meanwhile is let in only after the change.
     thread::sleep(SILENCE_WAIT);
     assert_eq!(mesh.status("receiver")["synced_through"], 1, "the retired key has counted");

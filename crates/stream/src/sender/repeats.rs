@@ -18,10 +18,12 @@ pub struct Unmatched {
     /// [`Reason::Conflict`], [`Reason::Unverifiable`], or [`Reason::CatchingUp`] if the other message is not yet saved.
     pub reason: Reason,
     pub detail: String,
+    /// The messages were compared, and differ.
+    pub is_other: bool,
 }
 
 impl From<Unmatched> for Answer {
-    fn from(Unmatched { reason, detail }: Unmatched) -> Answer {
+    fn from(Unmatched { reason, detail, .. }: Unmatched) -> Answer {
         Answer::without_counts(reason, detail)
     }
 }
@@ -41,7 +43,7 @@ impl Intake {
                 "this call's message {seq} was refused, and another call has sent one under that number: send yours \
                  again, so that they are compared"
             );
-            return Poll::Ready(Err(Unmatched { reason: Reason::CatchingUp, detail }));
+            return Poll::Ready(Err(Unmatched { reason: Reason::CatchingUp, detail, is_other: false }));
         }
         refused.handle_passed(taken);
         Poll::Ready(Ok(()))
@@ -66,7 +68,7 @@ impl Intake {
                     "UNVERIFIABLE: this sender can no longer compare messages {first_seq} to {last_seq} from {name} \
                      with the stream's; ask for the counts and send what follows them, or begin with a bookmark (`after`)"
                 );
-                checksum.ok_or(Unmatched { reason: Reason::Unverifiable, detail })
+                checksum.ok_or(Unmatched { reason: Reason::Unverifiable, detail, is_other: false })
             })
         };
         let last = ready!(checksum_at(last_seq))?;
@@ -87,7 +89,7 @@ impl Intake {
             // This sender may have been displaced, and then the stream never gets that message.
             (Reason::CatchingUp, format!("this sender has another message from {name}, which is not yet saved"))
         };
-        Poll::Ready(Err(Unmatched { reason, detail }))
+        Poll::Ready(Err(Unmatched { reason, detail, is_other: true }))
     }
 
     /// `None` if nothing can tell it any more.

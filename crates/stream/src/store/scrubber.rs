@@ -23,6 +23,8 @@ pub struct Scrubber {
     /// Of the log, since the small and the open files had their turn.
     slices: u32,
     open_files: OpenFiles,
+    /// What is left to read of the newest file. It has no parity, so it cannot wait for the end of a long pass.
+    newest: Option<Span>,
     rest: u32,
     until_listing: usize,
     /// The files from this position on have yet to be opened in this start.
@@ -52,6 +54,7 @@ impl Scrubber {
             place,
             slices: 0,
             open_files,
+            newest: None,
             rest: 0,
             until_listing: log.files() / SCRUB_LISTED_FILES,
             unopened: Some(1),
@@ -91,6 +94,11 @@ impl Scrubber {
         if !self.open_files.is_done() {
             return Ok(self.open_files.check(&self.log, bytes)?.map_or(Scrubbed::Slice, Scrubbed::Bad));
         }
+        if let Some(newest) = self.newest {
+            self.newest =
+                self.read(newest, bytes)?.map(|next| Span::new(next, newest.last)).filter(|it| !it.is_empty());
+            return Ok(Scrubbed::Slice);
+        }
         self.rest = self.rest.saturating_sub(1);
         if self.rest > 0 {
             return Ok(Scrubbed::Slice);
@@ -111,6 +119,7 @@ impl Scrubber {
             return Ok(Scrubbed::Slice);
         }
         (self.open_files, self.slices) = (OpenFiles::of(&self.log)?, 0);
+        self.newest = self.pass.and(self.log.segment_around(self.log.reach()));
         Ok(Scrubbed::SmallFilesAreDue)
     }
 
@@ -155,4 +164,27 @@ fn read_slice(log: &Log, cursor: &mut Cursor, span: Span, bytes_max: usize) -> i
     }
     cursor.rest();
     Ok(Some(cursor.position()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use scree_log::{Appender, Disk, Record, SimDisk};
+
+    use super::*;
+
+    #[test]
+    fn rot_in_the_open_file_is_found_long_before_the_pass_gets_there() {
+        let disk = SimDisk::default();
+        let log = Log::open(Arc::new(disk.clone()), 1 << 20, [0; 32]).unwrap();
+        let mut appender = Appender::background(&log);
+        let record = |position| Record { span: Span::new(position, position), body: vec![7; 100_000].into() };
+        (1..=205).for_each(|position| appender.append(&[record(position)]).unwrap());
+        disk.flip_bit(&disk.list().unwrap().into_iter().find(|name| name.ends_with(".open")).unwrap(), 8 * 5000);
+        let start = Scrubber::new(&log, Spans::default(), 0);
+        let mut scrubber = Scrubber { unproven_bytes: 0, slices: SCRUB_SMALL_FILES - 1, ..start };
+        (0..10).for_each(|_| _ = scrubber.scrub(0).unwrap());
+        assert!(scrubber.pass.is_some() && !log.damaged().is_empty());
+    }
 }

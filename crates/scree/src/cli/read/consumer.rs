@@ -13,7 +13,7 @@ pub fn is_stopped() -> bool {
     processes.filter(|process| matches!(state_of(process), Some('T' | 't'))).any(|process| reads(&process, &pipe))
 }
 
-fn state_of(process: &Path) -> Option<char> {
+pub fn state_of(process: &Path) -> Option<char> {
     fs::read_to_string(process.join("stat")).ok()?.rsplit_once(") ")?.1.chars().next()
 }
 

@@ -11,14 +11,16 @@ use anyhow::{Result, ensure};
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use scree_api::v1::{Heartbeat, Message};
-use scree_api::{Event, Reader, generation_of};
+use scree_api::{Channel, Event, Reader, generation_of};
 use tokio::task::coop::unconstrained;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
+use super::doubt::Doubt;
 use super::format::{place_of, time_of};
 use super::pipe::Output;
 use super::program::{Answers, UNANSWERED_MAX};
+use super::sentry::Sentry;
 use super::{HINT_AFTER, Read, consumer, refused};
 use crate::cli::json_lines;
 use crate::cli::say;
@@ -54,7 +56,10 @@ pub struct Delivery<'a> {
     last: Option<u64>,
     /// The program owes marks for lines that may have been fenced, and that do not come again.
     is_in_doubt: bool,
+    /// The same for a pipeline with a lease, whose confirmations only the receiver hears.
+    pipeline: Option<Doubt>,
     is_withdrawal_checked: bool,
+    sentry: Option<Sentry>,
     stay: Option<Stay>,
     /// When the program first emptied the pipe while more lines were waiting, if some have waited ever since.
     held_back_since: Option<SystemTime>,
@@ -65,6 +70,7 @@ struct Offer {
     /// `None` for a heartbeat.
     message: Option<Message>,
     expiry: Option<SystemTime>,
+    token: Option<String>,
 }
 
 /// On the next line, which is this heartbeat or else the first message that waits.
@@ -94,8 +100,15 @@ struct Stay {
 }
 
 impl<'a> Delivery<'a> {
-    pub fn new(options: &'a Read, reader: &'a mut Reader, output: &'a mut Output, answers: Option<Answers>) -> Self {
+    pub fn new(
+        options: &'a Read,
+        (reader, channel): (&'a mut Reader, Channel),
+        output: &'a mut Output,
+        answers: Option<Answers>,
+    ) -> Self {
+        let name = options.reader.clone().filter(|_| options.exclusive && answers.is_none());
         Delivery {
+            pipeline: name.map(|name| Doubt::new(channel, name)),
             options,
             reader,
             output,
@@ -110,6 +123,7 @@ impl<'a> Delivery<'a> {
             last: None,
             is_in_doubt: false,
             is_withdrawal_checked: false,
+            sentry: None,
             stay: None,
             held_back_since: None,
         }
@@ -168,6 +182,9 @@ impl<'a> Delivery<'a> {
         self.has_had_heartbeat = offer.message.is_none();
         self.answers.iter().for_each(|answers| answers.set_awaited(false));
         self.last = offer.message.as_ref().map(|it| it.position).or(self.last);
+        if let Some((pipeline, message)) = self.pipeline.as_mut().zip(offer.message.as_ref()) {
+            pipeline.note_given(message.position, offer.token.as_deref());
+        }
     }
 
     /// Takes back what no longer holds.
@@ -230,14 +247,32 @@ impl<'a> Delivery<'a> {
             }
         }
         self.output.hold_signals(!self.offered.is_empty())?;
+        self.brief_sentry(!portion.lines.is_empty())?;
         if let Some(answers) = self.answers.as_ref().filter(|_| !portion.marks.is_empty()) {
             answers.expect(portion.marks);
         }
         Ok(Some(portion.lines).filter(|lines| !lines.is_empty()))
     }
 
+    fn brief_sentry(&mut self, will_print: bool) -> Result<()> {
+        let has_lease_at_stake = self.offered.iter().any(|it| it.message.is_some());
+        let lease = self.reader.leased_until().filter(|_| has_lease_at_stake);
+        let left = self.time_left().min(lease.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now())));
+        let Some(sentry) = &mut self.sentry else { return Ok(()) };
+        sentry.set_time_left(left)?;
+        if will_print {
+            sentry.set_lines(&Vec::from_iter(self.offered.iter().map(|it| &it.line[..])))?;
+        }
+        Ok(())
+    }
+
+    fn is_next_barred(&self) -> bool {
+        let next = self.pipeline.as_ref().zip(self.waiting.front());
+        next.is_some_and(|(pipeline, next)| pipeline.bars(next.position, self.reader.fencing_token()))
+    }
+
     fn judge_next(&self) -> Option<Verdict> {
-        match (self.heartbeat, self.waiting.front()) {
+        match (self.heartbeat, self.waiting.front().filter(|_| !self.is_next_barred())) {
             (Some((heartbeat, expiry)), next) if next.is_none() || !self.has_had_heartbeat => {
                 Some(Verdict { heartbeat: Some(heartbeat), is_stale: false, expiry: Some(expiry) })
             }
@@ -256,7 +291,7 @@ impl<'a> Delivery<'a> {
         let is_paced = expiry.is_some() || self.options.is_all_paced() || !self.offered.is_empty();
         if is_paced && !self.is_withdrawal_checked {
             self.output.check_withdrawal()?;
-            self.is_withdrawal_checked = true;
+            (self.is_withdrawal_checked, self.sentry) = (true, self.output.post_sentry()?);
         }
         portion.is_paced |= is_paced;
         let is_offer = is_paced && self.output.is_pipe();
@@ -283,7 +318,8 @@ impl<'a> Delivery<'a> {
             .extend(message.as_ref().filter(|_| self.answers.is_some()).map(|it| place_of(it, token).to_string()));
         if is_offer {
             self.offered_bytes += portion.lines.len() - start;
-            self.offered.push_back(Offer { line: portion.lines[start..].to_vec(), message, expiry });
+            let (line, token) = (portion.lines[start..].to_vec(), token.map(str::to_owned));
+            self.offered.push_back(Offer { line, message, expiry, token });
         } else {
             self.last = message.map(|it| it.position).or(self.last);
         }
@@ -334,6 +370,13 @@ impl<'a> Delivery<'a> {
             if consumer::is_stopped() {
                 return self.stand_down().await.map(|()| true);
             }
+        }
+        let (is_barred, left) = (self.is_next_barred(), self.time_left());
+        if let Some(pipeline) = self.pipeline.as_mut().filter(|_| is_barred) {
+            if let Ok(Err(error)) = timeout(left, pipeline.look()).await {
+                (self.waiting, self.end) = (VecDeque::new(), Some(Err(error)));
+            }
+            return Ok(!self.output.is_closed());
         }
         match &self.answers {
             Some(answers) if self.output.held_bytes()? == 0 && self.offered.is_empty() => {
@@ -403,8 +446,7 @@ impl<'a> Delivery<'a> {
         Ok(())
     }
 
-    /// A restored receiver may have forgotten a successor, for whose sake the plant has refused the lines in hand. A
-    /// repeat would double them after a plain restart, and a later line's mark would pass them for done. So both wait.
+    /// As [`Doubt`] does for a pipeline.
     fn note_doubt(&mut self, from_position: u64) {
         let generation = self.reader.fencing_token().and_then(generation_of);
         let first = self.answers.as_ref().and_then(Answers::first_owed);

@@ -3,9 +3,11 @@
 mod beginning;
 mod consumer;
 mod delivery;
+mod doubt;
 mod format;
 mod pipe;
 mod program;
+mod sentry;
 mod signals;
 mod warden;
 
@@ -22,6 +24,7 @@ use self::beginning::Beginning;
 use self::delivery::Delivery;
 use self::pipe::Output;
 use self::program::Program;
+pub use self::sentry::Guard;
 pub use self::warden::Ward;
 use super::place::Place;
 use super::scope::stream_name;
@@ -134,7 +137,7 @@ impl Read {
             reader = reader.starting(start);
         }
         let answers = program.as_ref().map(Program::answers);
-        let outcome = Delivery::new(&self, &mut reader, &mut output, answers).run().await;
+        let outcome = Delivery::new(&self, (&mut reader, channel.clone()), &mut output, answers).run().await;
         output.close()?;
         match (program, outcome) {
             (Some(program), outcome) => program.finish().await.and(outcome.map(drop)),

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Stdout};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -15,6 +15,7 @@ use rustix::param::page_size;
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use rustix::stdio::dup2_stdout;
 
+use super::sentry::Sentry;
 use super::signals::ENDING;
 use crate::cli::whole_lines::{self, LOOK_GAP_MAX, Looks, is_closed, kind_of, pipe_room};
 
@@ -71,6 +72,11 @@ impl Output {
         }
     }
 
+    pub fn post_sentry(&self) -> Result<Option<Sentry>> {
+        let start = |pipe: &Pipe| Sentry::start(pipe.path()?);
+        self.pipe.as_ref().map(start).transpose().context("cannot start the process that takes lines back for this one")
+    }
+
     /// What the program has yet to read.
     pub fn held_bytes(&self) -> io::Result<usize> {
         Ok(if self.is_pipe() { ioctl_fionread(&self.stdout)? as usize } else { 0 })
@@ -101,11 +107,7 @@ impl Output {
     /// Takes back as many of these lines, which were printed last, as the program has not begun to read.
     pub fn withdraw<'a>(&mut self, lines: impl DoubleEndedIterator<Item = &'a [u8]>) -> io::Result<usize> {
         let Some(pipe) = &self.pipe else { return Ok(0) };
-        // One read empties the pipe, with no read of the program's in between.
-        let mut held = vec![0; fcntl_getpipe_size(&self.stdout)?];
-        let bytes =
-            read(pipe.open(OFlags::RDONLY)?, &mut held).or_else(|it| (it == Errno::AGAIN).then_some(0).ok_or(it))?;
-        let (count, rest) = pick_out(&held[..bytes], lines);
+        let (count, rest) = pick_out(&empty(pipe.path()?)?, lines);
         self.print(&rest).map(|_| count)
     }
 
@@ -156,14 +158,30 @@ impl Output {
 
 impl Pipe {
     fn open(&self, access: OFlags) -> Result<OwnedFd, Errno> {
-        let path = self.path.as_ref().ok_or(Errno::NOENT)?.as_raw_fd();
-        open(format!("/proc/self/fd/{path}"), access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
+        reopen(self.path()?, access)
     }
+
+    fn path(&self) -> Result<BorrowedFd<'_>, Errno> {
+        self.path.as_ref().map(AsFd::as_fd).ok_or(Errno::NOENT)
+    }
+}
+
+pub fn reopen(path: BorrowedFd, access: OFlags) -> Result<OwnedFd, Errno> {
+    open(format!("/proc/self/fd/{}", path.as_raw_fd()), access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
+}
+
+/// One read takes all that the pipe holds, with no read of the program's in between.
+pub fn empty(path: BorrowedFd) -> Result<Vec<u8>, Errno> {
+    let end = reopen(path, OFlags::RDONLY)?;
+    let mut held = vec![0; fcntl_getpipe_size(&end)?];
+    let bytes = read(end, &mut held).or_else(|it| (it == Errno::AGAIN).then_some(0).ok_or(it))?;
+    held.truncate(bytes);
+    Ok(held)
 }
 
 /// How many of the last `lines` are whole in `held`, and all the rest of it. That is the end of a line that the program
 /// has begun, and what others have written, as standard error may.
-fn pick_out<'a>(held: &[u8], lines: impl DoubleEndedIterator<Item = &'a [u8]>) -> (usize, Vec<u8>) {
+pub fn pick_out<'a>(held: &[u8], lines: impl DoubleEndedIterator<Item = &'a [u8]>) -> (usize, Vec<u8>) {
     let (mut lines, all) = (lines.rev().peekable(), Vec::from_iter(held.split_inclusive(|&byte| byte == b'\n')));
     let mut rest = Vec::from_iter(all.iter().copied().rev().filter(|it| lines.next_if_eq(it).is_none()));
     rest.reverse();

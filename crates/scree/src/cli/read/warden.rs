@@ -24,10 +24,15 @@ pub struct Ward {
 impl Warden {
     /// Precedes the program's first line.
     pub fn start(group: Pid) -> io::Result<Warden> {
+        Warden::spawn(["ward", &group.to_string()], [Stdio::null(), Stdio::null()])
+    }
+
+    /// A hidden command, whose input ends with the read.
+    pub fn spawn(words: [&str; 2], [stdout, stderr]: [Stdio; 2]) -> io::Result<Warden> {
         // That path outlasts an upgrade. In a group of its own, it is not killed along with the read's.
         let mut command = Command::new("/proc/self/exe");
-        command.arg0("scree").args(["ward", &group.to_string()]).process_group(0);
-        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Warden)
+        command.arg0("scree").args(words).process_group(0);
+        command.stdin(Stdio::piped()).stdout(stdout).stderr(stderr).spawn().map(Warden)
     }
 }
 

@@ -1,0 +1,109 @@
+//! After a rollback and the manual's remedy, a gateway's store comes to hold exactly the stream.
+
+use std::fs;
+
+use itertools::Itertools;
+
+use crate::mesh::{Mesh, wait_until};
+
+const ENDS: [&str; 2] = ["receiver", "sender"];
+const GATEWAY: &str = r#"while read -r line; do echo "$line" >> store; echo "$line" | cut -f 1; done"#;
+
+struct Plant(Mesh);
+
+impl Plant {
+    /// With the backup `first`, at position 3.
+    fn new() -> Plant {
+        let mut mesh = Mesh::init();
+        mesh.configure_stream(|stream| stream.readers = vec!["scada".into()]);
+        fs::write(mesh.path("gateway"), GATEWAY).and_then(|()| fs::write(mesh.path("store"), "")).unwrap();
+        mesh.start_all();
+        let mut plant = Plant(mesh);
+        plant.carry_out("monday", 3);
+        plant.back_up("first");
+        plant
+    }
+
+    fn store(&self) -> Vec<String> {
+        fs::read_to_string(self.0.path("store")).unwrap().lines().map(str::to_owned).collect()
+    }
+
+    /// Without its fencing token.
+    fn mark(&self) -> String {
+        self.store().last().map_or("0".into(), |line| line.split([':', '\t']).take(2).join(":"))
+    }
+
+    #[track_caller]
+    fn carry_out(&self, day: &str, count: u32) {
+        self.0.succeed("send", &(0..count).map(|number| format!("{day} {number}\n")).join(""));
+        let at = self.0.api("receiver");
+        let read = format!("read --at {at} --as scada --exclusive --marks --after {} --exec sh gateway", self.mark());
+        self.0.succeed(&read, "");
+        let done = self.store().iter().map(|line| format!("{}\n", line.rsplit('\t').next().unwrap())).join("");
+        assert_eq!(done, self.0.succeed("read", ""));
+    }
+
+    fn restart(&mut self, meanwhile: impl Fn(&Mesh, &str)) {
+        ENDS.into_iter().for_each(|end| self.0.kill(end));
+        ENDS.into_iter().for_each(|end| meanwhile(&self.0, end));
+        ENDS.into_iter().for_each(|end| self.0.start(end));
+    }
+
+    fn back_up(&mut self, name: &str) {
+        self.0.await_ok(&["sender"]);
+        self.restart(|mesh, end| mesh.copy_folder(&mesh.path(end).join("data"), &mesh.path(end).join(name)));
+        self.0.await_ok(&["sender"]);
+    }
+
+    /// Returns the first position that the status calls rolled back.
+    fn roll_back(&mut self, name: &str) -> usize {
+        self.restart(|mesh, end| {
+            fs::remove_dir_all(mesh.path(end).join("data")).unwrap();
+            mesh.copy_folder(&mesh.path(end).join(name), &mesh.path(end).join("data"));
+        });
+        wait_until("a stop", || self.0.status("sender")["stop_id"].is_string());
+        let stop = self.0.status("sender")["stop_id"].as_str().unwrap().to_owned();
+        self.0.kill("sender");
+        self.0.succeed(&format!("reinstate --overrule --stop {stop} --config sender/config.toml"), "");
+        self.0.start("sender");
+        wait_until("the rollback", || ENDS.iter().all(|end| self.0.status(end)["state"] == "running"));
+        let spans = self.0.status("sender")["rolled_back"].as_array().unwrap().clone();
+        let first = spans.last().unwrap()["first"].as_u64().unwrap() as usize;
+        let kept = self.store()[..first - 1].iter().map(|line| format!("{line}\n")).join("");
+        fs::write(self.0.path("store"), kept).unwrap();
+        if self.0.succeed("reset-reader scada", "").contains("stays refused") {
+            if first > 1 {
+                self.0.succeed(&format!("confirm --as scada {}", self.mark()), "");
+            }
+            self.0.succeed("reset-reader scada", "");
+        }
+        first
+    }
+}
+
+/// After so many starts of the sender, nothing tells where the backup's history has parted.
+#[test]
+fn a_gateway_skips_nothing_if_the_rollback_reaches_into_the_backup() {
+    let mut plant = Plant::new();
+    for _ in 0..26 {
+        plant.0.succeed("send", "tuesday\n");
+        plant.0.kill("sender");
+        plant.0.start("sender");
+        plant.0.await_ok(&["sender"]);
+    }
+    plant.carry_out("wednesday", 2);
+    assert_eq!(plant.roll_back("first"), 1);
+    plant.carry_out("friday", 2);
+}
+
+#[test]
+fn nor_after_a_second_rollback_to_a_backup_from_before_the_first() {
+    let mut plant = Plant::new();
+    plant.carry_out("tuesday", 10);
+    plant.back_up("second");
+    plant.carry_out("wednesday", 2);
+    assert_eq!(plant.roll_back("first"), 4);
+    plant.carry_out("thursday", 15);
+    plant.roll_back("second");
+    plant.carry_out("friday", 2);
+}
