@@ -154,7 +154,10 @@ def test_a_line_is_taken_back_when_the_lease_is_in_doubt_and_comes_once_under_th
     eventually(lambda: not select.select([lines], [], [], 0)[0])
     plant.start(stack, "receiver")
     send(plant, 1)
-    assert [lines.readline()[:2] for _ in range(3)] == [b"1:", b"2:", b"3:"]
+    for start_of_mark in ["1:", "2:", "3:"]:
+        mark = lines.readline().decode().split()[0]
+        assert mark.startswith(start_of_mark)
+        assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", mark).returncode == 0
 
 
 def test_a_slow_gateway_has_no_backlog_in_its_pipe_to_carry_out_beside_its_standby(plant, stack):

@@ -54,6 +54,8 @@ pub struct CaseMirror {
     theirs: BTreeSet<CaseId>,
     /// What it has said that it has.
     copied: BTreeSet<CaseId>,
+    /// Chosen, but it would refuse them, as those under another root key.
+    unfit: BTreeSet<CaseId>,
     owes_choice: bool,
     digest_at: Instant,
     digest_gap: Duration,
@@ -74,9 +76,9 @@ fn order_of(exclusion: &Exclusion) -> Order {
 
 impl CaseMirror {
     pub fn new(is_sender: bool, root: PublicKey) -> CaseMirror {
-        let (keys, chosen, theirs, copied) = Default::default();
+        let (keys, chosen, theirs, copied, unfit) = Default::default();
         let (digest_at, digest_gap) = (Instant::START, DIGEST_GAP_MIN);
-        CaseMirror { is_sender, root, keys, chosen, theirs, copied, owes_choice: false, digest_at, digest_gap }
+        CaseMirror { is_sender, root, keys, chosen, theirs, copied, unfit, owes_choice: false, digest_at, digest_gap }
     }
 
     /// Once for each case.
@@ -105,9 +107,9 @@ impl CaseMirror {
         self.compare_soon(now);
     }
 
-    /// Whether the far end has said, in this session, that it has stored all that is chosen.
+    /// Whether the far end has said, in this session, that it has stored all that it can be given.
     pub fn is_copied(&self) -> bool {
-        self.chosen.keys().all(|id| self.copied.contains(id))
+        self.chosen.keys().all(|id| self.copied.contains(id) || self.unfit.contains(id))
     }
 
     /// Returns the cases that are to be stored.
@@ -152,7 +154,11 @@ impl CaseMirror {
             return Some(Note::Digest(self.digest()));
         }
         self.theirs.extend(&owed);
-        Some(Note::Cases(owed.iter().filter_map(|id| self.chosen[id].read().ok()).collect()))
+        let cases = owed.into_iter().filter_map(|id| Some((id, self.chosen[&id].read().ok()?)));
+        let (fit, unfit): (Vec<_>, Vec<_>) =
+            cases.partition(|(_, it)| decode_case(it).is_ok_and(|it| self.is_proven(&it)));
+        self.unfit.extend(unfit.into_iter().map(|(id, _)| id));
+        Some(Note::Cases(fit.into_iter().map(|(_, case)| case).collect()))
     }
 
     fn owed(&self) -> impl Iterator<Item = CaseId> {
