@@ -19,7 +19,7 @@ an endpoint could know and ignored, and a part in which two different worlds giv
 
 `--exec` already held further lines back after a new generation, until the program had answered for those in hand. A pipeline did not, "since nothing bounds a command's time".
 That is an argument against repeating the line, and none against waiting. The read now asks the receiver for the confirmation. A program that confirms only every hundredth line would wait for ever, so
-after 30 s it gets the end of its input, and the read exits with 1. It neither skips nor repeats by that.
+after 30 s it gets the end of its input, and the read exits with 1. It neither skips nor repeats by that, but it now needs a supervisor, as after any other refusal.
 
 | Option | Why not (none was built) |
 |---|---|
@@ -28,7 +28,7 @@ after 30 s it gets the end of its input, and the read exits with 1. It neither s
 | Tell a restore by the files' inodes and birth times | It sees `cp` and `tar`, and misses snapshots, which is how machines are restored. It would take each deployment and moved volume for a lost site |
 
 **What is left.** The takeover and its confirmations were on one machine, and that has been wiped back. The sender, the receiver and the displaced gateway's requests are those of a plain restart, which must keep a holder's
-place. Only the gateway knows more, since the plant has refused its token. Every client of ours acts on that now. One of the user's own that goes on past such a refusal still skips the command, and `UNSEEN` plays it.
+place. Only the gateway knows more, since the plant has refused its token. A program that goes on past such a refusal still skips the command if it speaks gRPC by itself, as `UNSEEN` plays, or has asked the library for a further batch before the lease ran out.
 
 ## Damage that no scan has found
 
@@ -52,8 +52,14 @@ The probe had counted only outages that the sender had seen. Counting the produc
 But the probe *measures* the producer: the pauses between its attempts are its sleeps. Those grow by a factor of 1.6 or more until they reach `maxRetryTime`, so they add up to under three times the last.
 Once the probe has lasted five of its longest pauses, that pause is the limit, and any older send has woken. A delay on the line only lengthens the probe, unless the round trip is over 5 s.
 
-With the manual's `maxRetryTime: 300` the probe lasts about as long as before. **With the default, a producer that is over 21 s old now waits 31.5 s at each reconnection, and then its last sleep.**
-A setting at the sender for that was the other option, and would have been wrong whenever one producer differed.
+Stock kafkajs 2.2.4 ran behind a proxy that was cut for 5 to 12 s, with one send begun at the cut and one at its end. The times are from that end until a chained producer had exited, on a busy host, with a release build before and a dev build now.
+
+| `maxRetryTime` | Overlapping sends reordered, before and now | Chained, before | now |
+|---|---|---|---|
+| 30 s, the default | 4 of 5, and 0 of 6 | 3 to 8 s | **16 to 70 s** |
+| 300 ms, the manual's | 0 of 6, and 0 of 6 | 2.3 to 2.8 s | 4.0 to 5.8 s |
+
+**With the default, a producer that is over 21 s old now waits 31.5 s at each reconnection, and then its last sleep.** A setting at the sender for that was the other option, and would have been wrong whenever one producer differed.
 
 **What is left.** A `maxRetryTime` of over 30 s, or a client whose own is longer than its producer's, lets a send sleep longer than anything shows. Its requests are then those of a program that sent in the new order.
 

@@ -278,8 +278,11 @@ fn restore_beside_a_thief(is_forked: bool, silence: impl FnOnce(&Mesh)) {
     mesh.copy_folder(&mesh.path("receiver"), &mesh.path("backup"));
     if is_forked {
         mesh.copy_folder(&mesh.path("office"), &mesh.path("fork"));
-        mesh.succeed("member --dir fork renew --days 900", "");
-        fs::copy(mesh.path("fork/receiver/charter"), mesh.path("backup/charter")).unwrap();
+        // The thief's path has it too, and so heeds no log below serial 3.
+        [800, 900].iter().for_each(|days| _ = mesh.succeed(&format!("member --dir fork renew --days {days}"), ""));
+        for (node, folder) in [("receiver", "backup"), ("sender", "sender"), ("r2", "r2"), ("r3", "r3")] {
+            fs::copy(mesh.path(&format!("fork/{node}/charter")), mesh.path(folder).join("charter")).unwrap();
+        }
     }
     mesh.start("receiver");
     keygen(&mesh, "spare");
@@ -298,8 +301,10 @@ fn restore_beside_a_thief(is_forked: bool, silence: impl FnOnce(&Mesh)) {
     mesh.start("receiver");
     silence(&mesh);
     mesh.signal("r1", Signal::CONT);
-    wait_until("it has the change", || mesh.status("receiver")["charter_serial"] == 2);
-    wait_until("it has refused it", || !is_forked || mesh.log("receiver").contains("refuses the membership log"));
+    wait_until("it has the change", || match is_forked {
+        true => mesh.log("receiver").contains("refuses the membership log"),
+        false => mesh.status("receiver")["charter_serial"] == 2,
+    });
     // What the thief has sent meanwhile is let in only after the change.
     thread::sleep(SILENCE_WAIT);
     assert_eq!(mesh.status("receiver")["synced_through"], 1, "the retired key has counted");

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io::Write;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use scree_api::v1::{Heartbeat, Message};
@@ -291,7 +291,9 @@ impl<'a> Delivery<'a> {
         let is_paced = expiry.is_some() || self.options.is_all_paced() || !self.offered.is_empty();
         if is_paced && !self.is_withdrawal_checked {
             self.output.check_withdrawal()?;
-            (self.is_withdrawal_checked, self.sentry) = (true, self.output.post_sentry()?);
+            let sentry = self.output.pipe_path().map(Sentry::start).transpose();
+            self.sentry = sentry.context("cannot start the process that takes lines back for this one")?;
+            self.is_withdrawal_checked = true;
         }
         portion.is_paced |= is_paced;
         let is_offer = is_paced && self.output.is_pipe();

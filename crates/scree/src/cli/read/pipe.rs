@@ -15,7 +15,6 @@ use rustix::param::page_size;
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use rustix::stdio::dup2_stdout;
 
-use super::sentry::Sentry;
 use super::signals::ENDING;
 use crate::cli::whole_lines::{self, LOOK_GAP_MAX, Looks, is_closed, kind_of, pipe_room};
 
@@ -72,9 +71,9 @@ impl Output {
         }
     }
 
-    pub fn post_sentry(&self) -> Result<Option<Sentry>> {
-        let start = |pipe: &Pipe| Sentry::start(pipe.path()?);
-        self.pipe.as_ref().map(start).transpose().context("cannot start the process that takes lines back for this one")
+    /// For [`reopen`].
+    pub fn pipe_path(&self) -> Option<BorrowedFd<'_>> {
+        self.pipe.as_ref()?.path().ok()
     }
 
     /// What the program has yet to read.
