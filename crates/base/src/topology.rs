@@ -1,5 +1,7 @@
 //! Which links exist.
 
+use std::collections::VecDeque;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -57,5 +59,20 @@ impl Topology {
             list.dedup();
         }
         neighbours
+    }
+
+    /// The fewest links from `end` to each relay, over relays alone. Both lists are by [`NodeId::index`].
+    pub fn hops_from(end: NodeId, neighbours: &[Vec<NodeId>]) -> Vec<Option<u32>> {
+        let (mut hops, mut queue) = (vec![None; neighbours.len()], VecDeque::from([(end, 0)]));
+        hops[end.index()] = Some(0);
+        while let Some((node, distance)) = queue.pop_front() {
+            for &peer in &neighbours[node.index()] {
+                if peer.is_relay() && hops[peer.index()].is_none() {
+                    hops[peer.index()] = Some(distance + 1);
+                    queue.push_back((peer, distance + 1));
+                }
+            }
+        }
+        hops
     }
 }

@@ -63,7 +63,7 @@ use self::site::exclusions::Exclusions;
 use self::site::peers::Peers;
 use self::stream::{Site, Stream};
 use self::watch::Watch;
-pub use self::watch::{Finding, Group, Health, StreamSummary, Summary, VERDICT_WAIT_MAX, warning};
+pub use self::watch::{Answers, Finding, Group, Health, StreamSummary, Summary, VERDICT_WAIT_MAX, warning};
 use crate::access::{Guests, Handles, for_admins};
 
 /// How long a fenced endpoint may go on troubling its successor in the mesh.

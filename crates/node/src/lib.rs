@@ -7,6 +7,7 @@ mod call_limit;
 pub mod catch_up;
 pub mod census;
 pub mod charter_file;
+pub mod checkup;
 pub mod config;
 pub mod courier;
 mod disk_shelf;

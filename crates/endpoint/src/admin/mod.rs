@@ -32,7 +32,7 @@ use self::relays::Places;
 use self::site_status::{site_metrics, site_status};
 use super::driver::{Driver, Role};
 use super::papers::Papers;
-use super::watch::{Health, Look, Status, Watch};
+use super::watch::{Answers, Health, Look, Status, Watch};
 use crate::hosted::Hosted;
 use crate::site::exclusions::Exclusions;
 
@@ -46,8 +46,8 @@ const INDEX: &str = "\
 /readyz        200 while it serves clients
 /leaderz       200 while clients are to come here, for a load balancer
 /healthz       200 unless a stream is stalled or refusing
-/relays        counts and standing of the relays, and the routes in use
-/relays/NAME   one relay, with the reason for its standing
+/relays        the relays' states, the router's view of them, and the routes in use
+/relays/NAME   one relay, with the reasons
 /layout        where those relays lie between the endpoints
 /fleet         what each node has last said of itself. PUT calls them all now
 /fleet/call    calls them, unless that was done in the last 30 s
@@ -76,6 +76,13 @@ pub struct Admin<R> {
     papers: Papers,
     /// Worked out for the first viewer of each charter, by its serial, since a huge mesh takes a moment.
     places: Mutex<Option<(u64, Places)>>,
+}
+
+#[derive(Serialize)]
+struct Answered {
+    answers: Answers,
+    #[serde(flatten)]
+    status: Status,
 }
 
 #[derive(Serialize)]
@@ -135,8 +142,9 @@ impl<R: Role> Admin<R> {
         pace::limit(routes.merge(membership::routes(publisher))).route("/leaderz", leads)
     }
 
-    async fn status(State(admin): State<Arc<Self>>, query: RawQuery) -> Json<Status> {
-        Json(site_status(&admin.hosted, stream::look_of(query)).await)
+    async fn status(State(admin): State<Arc<Self>>, query: RawQuery) -> Json<Answered> {
+        let status = site_status(&admin.hosted, stream::look_of(query)).await;
+        Json(Answered { answers: status.summary.answers(), status })
     }
 
     async fn metrics(State(admin): State<Arc<Self>>) -> impl IntoResponse {

@@ -1,6 +1,6 @@
 //! The relays: all at a glance, where they lie, and one in full.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -8,8 +8,9 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use scree_base::{Label, Labels, NodeId, Topology};
-use scree_mesh::{Exclusion, RelaySurvey, Standing};
+use scree_mesh::{Exclusion, RelaySurvey, Standing, Survey};
 use scree_node::census::{Contact, Row};
+use scree_node::checkup;
 use serde::Serialize;
 
 use super::{Admin, Entry, Failure};
@@ -22,6 +23,13 @@ const OFFENCES_SHOWN_MAX: usize = 5;
 pub struct Places(Vec<Option<i32>>);
 
 #[derive(Serialize)]
+struct Relays<'a> {
+    #[serde(flatten)]
+    survey: &'a Survey,
+    states: BTreeMap<NodeId, checkup::State>,
+}
+
+#[derive(Serialize)]
 pub struct Layout {
     relays: usize,
     /// Of the relays in `/relays`, which are not all in a huge mesh.
@@ -31,6 +39,7 @@ pub struct Layout {
 
 #[derive(Serialize)]
 pub struct Dossier {
+    state: checkup::State,
     /// Absent for a relay outside the part of a huge mesh that is in use.
     #[serde(flatten)]
     survey: Option<RelaySurvey>,
@@ -52,7 +61,10 @@ struct Offence {
 
 impl<R: Role> Admin<R> {
     pub(super) async fn relays(State(admin): State<Arc<Self>>) -> Result<Response, Failure> {
-        Ok(Json(&*admin.survey()?).into_response())
+        let survey = admin.survey()?;
+        let relays = || survey.relays.iter().map(|it| it.relay);
+        let states = relays().zip(admin.watch.relay_states(relays()).await).collect();
+        Ok(Json(Relays { survey: &survey, states }).into_response())
     }
 
     pub(super) async fn layout(State(admin): State<Arc<Self>>) -> Result<Json<Layout>, Failure> {
@@ -96,7 +108,8 @@ impl<R: Role> Admin<R> {
         let survey = admin.survey()?.relays.iter().find(|survey| survey.relay == name).cloned();
         let key = admin.papers.charter().keys(name).map(|keys| keys.signing);
         let exclusions: Vec<_> = admin.exclusions.recent().into_iter().filter(|entry| Some(entry.key) == key).collect();
-        if survey.is_none() && exclusions.is_empty() {
+        let state = admin.watch.relay_states([name].into_iter()).await[0];
+        if survey.is_none() && exclusions.is_empty() && state == checkup::State::Unknown {
             return Err(unknown);
         }
         let mut offences = Vec::new();
@@ -105,6 +118,7 @@ impl<R: Role> Admin<R> {
         }
         let reason = survey.as_ref().map_or("It lies outside the part of the mesh that routes are planned in.", reason);
         Ok(Json(Dossier {
+            state,
             contact: admin.watch.contact(name).await,
             label: labels.0.get(&name).cloned(),
             reason,
@@ -127,22 +141,9 @@ impl<R: Role> Admin<R> {
 impl Places {
     fn find(topology: &Topology) -> Places {
         let neighbours = topology.neighbours();
-        let [from_sender, from_receiver] = [NodeId::SENDER, NodeId::RECEIVER].map(|end| hops_from(end, &neighbours));
-        Places(from_sender.into_iter().zip(from_receiver).map(|(one, other)| Some(one? - other?)).collect())
+        let [from_sender, from_receiver] = [NodeId::SENDER, NodeId::RECEIVER].map(|end| Topology::hops_from(end, &neighbours));
+        Places(from_sender.into_iter().zip(from_receiver).map(|(one, other)| Some(one? as i32 - other? as i32)).collect())
     }
-}
-
-fn hops_from(end: NodeId, neighbours: &[Vec<NodeId>]) -> Vec<Option<i32>> {
-    let (mut hops, mut queue) = (vec![None; neighbours.len()], VecDeque::from([(end, 0)]));
-    while let Some((node, distance)) = queue.pop_front() {
-        for &peer in &neighbours[node.index()] {
-            if peer.is_relay() && hops[peer.index()].is_none() {
-                hops[peer.index()] = Some(distance + 1);
-                queue.push_back((peer, distance + 1));
-            }
-        }
-    }
-    hops
 }
 
 fn reason(survey: &RelaySurvey) -> &'static str {

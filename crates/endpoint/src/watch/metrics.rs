@@ -1,9 +1,11 @@
-//! `/metrics`. No label names a relay or a producer, so the number of series does not grow with either.
+//! `/metrics`. No label names a relay or a producer, so the number of series does not grow with either. Of providers and
+//! regions it has those that the status lists.
 
 use itertools::Itertools;
 use prometheus::TextEncoder;
 use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
 use scree_mesh::{Survey, Traffic};
+use scree_node::checkup::{Overview, State};
 
 use super::group::Group;
 use super::summary::Routing;
@@ -55,6 +57,13 @@ impl Families {
             "When the first charter or certificate runs out.",
             summary.first_expiry.unix_s as f64,
         );
+        let answers = summary.answers();
+        self.one("can_send", "1 unless messages are refused, or cannot be saved.", answers.send.is_good.into());
+        let help = "1 unless this end knows of a copy, a member or spare paths that are missing or in doubt.";
+        self.one("redundancy_intact", help, answers.redundancy.is_good.into());
+        if let Some(mesh) = &summary.mesh {
+            self.add_mesh(mesh);
+        }
         if let Some(group) = &summary.group {
             self.add_group(group, group.leader == Some(summary.node));
         }
@@ -137,6 +146,25 @@ impl Families {
         self.each("member_missing_messages", "Older ones that it has yet to be backfilled with.", "member", missing);
     }
 
+    fn add_mesh(&mut self, mesh: &Overview) {
+        let states = mesh.relays.by_state().map(|(state, count)| (state.name(), count as f64));
+        self.each("relay_states", "All relays, by what the sender's checks show.", "state", states);
+        for (kind, rows) in [("provider", &mesh.providers), ("region", &mesh.regions)] {
+            let down = rows.iter().map(|row| (row.name.as_str(), f64::from(row.state == State::Down)));
+            self.each(&format!("{kind}_down"), "1 if three quarters of its relays do not answer.", kind, down);
+            let failed = rows.iter().map(|row| (row.name.as_str(), row.failed_checks as f64 / row.checks as f64));
+            let help = "The share of the last minute's checks that were lost or late there. NaN if there were none.";
+            self.each(&format!("{kind}_failed_checks_ratio"), help, kind, failed);
+            let counts = rows.iter().flat_map(|row| {
+                let count = |(state, count): (State, usize)| {
+                    labelled(&[(kind, &row.name), ("state", state.name())], count as f64)
+                };
+                row.relays.by_state().map(count)
+            });
+            self.push(&format!("{kind}_relays"), "Its relays, by their state.", MetricType::GAUGE, counts.collect());
+        }
+    }
+
     fn add_window(&mut self, window: &Window) {
         self.one("unsaved_messages", "Taken from producers and not yet saved.", window.messages as f64);
         self.one("window_used_ratio", "By count or by size, whichever is more.", window.share());
@@ -204,12 +232,8 @@ impl Families {
     }
 
     fn each<'a>(&mut self, name: &str, help: &str, label: &str, values: impl IntoIterator<Item = (&'a str, f64)>) {
-        let labelled = |(text, value): (&str, f64)| {
-            let mut metric = sample(value);
-            metric.set_label(vec![pair(label, text)]);
-            metric
-        };
-        self.push(name, help, kind_of(name), values.into_iter().map(labelled).collect());
+        let metrics = values.into_iter().map(|(text, value)| labelled(&[(label, text)], value));
+        self.push(name, help, kind_of(name), metrics.collect());
     }
 
     fn push(&mut self, name: &str, help: &str, kind: MetricType, metrics: Vec<Metric>) {
@@ -229,6 +253,12 @@ impl Families {
             self.all[index].mut_metric().push(metric);
         }
     }
+}
+
+fn labelled(labels: &[(&str, &str)], value: f64) -> Metric {
+    let mut metric = sample(value);
+    metric.set_label(labels.iter().map(|&(label, text)| pair(label, text)).collect());
+    metric
 }
 
 fn pair(label: &str, text: &str) -> LabelPair {

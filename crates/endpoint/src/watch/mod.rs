@@ -3,6 +3,7 @@
 //! One task surveys the mesh once a second, and every viewer is served from that. So the mesh loop does the same work
 //! for no viewer as for a hundred.
 
+mod answers;
 mod clients;
 mod condition;
 mod findings;
@@ -14,6 +15,7 @@ mod membership;
 mod metrics;
 mod probe;
 mod profiles;
+mod relays;
 mod roll_call;
 mod spares;
 mod summary;
@@ -33,6 +35,7 @@ use scree_log::Log;
 use scree_mesh::{MeshEndpoint, Survey};
 use scree_net::Handle;
 use scree_node::census::{Census, Turnout};
+use scree_node::checkup::{Checkup, Overview};
 use scree_node::expiry::unix_s;
 use scree_node::{Config, reload};
 use scree_stream::{Endpoint, Report, State};
@@ -42,6 +45,7 @@ use tokio::time::{MissedTickBehavior, timeout};
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 
+pub use self::answers::Answers;
 use self::findings::{Ages, Facts};
 pub use self::findings::{Finding, Health, critical, warning};
 pub use self::group::Group;
@@ -92,6 +96,8 @@ pub struct Watch<R> {
     grpc_services: &'static [&'static str],
     readers: BTreeSet<String>,
     census: tokio::sync::Mutex<Census>,
+    /// The leading sender's.
+    checkup: tokio::sync::Mutex<Option<Checkup>>,
     kafka: Option<scree_node::KafkaConfig>,
     reader_lag_s_max: u64,
     kafka_crowding: Crowding,
@@ -114,6 +120,7 @@ struct Samples {
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
     fleet: Turnout,
+    overview: Option<Overview>,
     paths: Option<DisjointPaths>,
     history: VecDeque<Second>,
     arrivals: Arrivals,
@@ -152,6 +159,7 @@ impl<R: Role> Watch<R> {
             survey: None,
             routing: None,
             fleet: Turnout::default(),
+            overview: None,
             paths: None,
             history: VecDeque::new(),
             arrivals: Arrivals::default(),
@@ -183,6 +191,7 @@ impl<R: Role> Watch<R> {
                 _ => &[receiver_server::SERVICE_NAME],
             },
             census: Census::new(reloader.clone()).into(),
+            checkup: None.into(),
             reloader,
             samples,
         }))
@@ -205,6 +214,7 @@ impl<R: Role> Watch<R> {
         tokio::spawn(self.clone().take_census());
         if self.node.end() == NodeId::SENDER {
             tokio::spawn(self.clone().count_paths(mesh_endpoint.clone()));
+            tokio::spawn(self.clone().check_relays(mesh_endpoint.clone()));
         }
         self.run_for_stream(mesh_endpoint, clients).await;
     }
@@ -271,10 +281,14 @@ impl<R: Role> Watch<R> {
         }
         .findings();
         let mut findings = self.with_membership(findings, samples.unanswered_since);
+        let mesh = samples.overview.clone().filter(|_| samples.survey.is_some());
+        findings.extend(mesh.iter().flat_map(relays::findings));
         if let Some(name) = &self.further_stream {
             let all_words = findings.iter_mut().map(|it| &mut it.words).chain(&mut report.detail);
             all_words.for_each(|words| *words = advice_for(name, words));
         }
+        let carrying = samples.routing.iter().flat_map(|routing| routing.lanes.concat());
+        let troubled = mesh.iter().flat_map(|mesh| &mesh.troubled).map(|row| row.relay);
         let summary = Summary {
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),
@@ -286,7 +300,8 @@ impl<R: Role> Watch<R> {
             intake_closed,
             readers,
             routing: samples.routing.clone(),
-            labels: self.papers.labels().only(samples.routing.iter().flat_map(|routing| routing.lanes.concat())),
+            labels: self.papers.labels().only(carrying.chain(troubled)),
+            mesh,
             disjoint_paths,
             fleet: samples.fleet,
             disk_free_bytes: probe.free_bytes,

@@ -6,6 +6,7 @@ use scree_base::{Labels, NodeId};
 use scree_mesh::mode::Layer;
 use scree_mesh::{Standing, Survey};
 use scree_node::census::Turnout;
+use scree_node::checkup::Overview;
 use scree_node::expiry::Expiry;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +35,9 @@ pub struct Summary {
     pub readers: Vec<ReaderLag>,
     /// As of the last second. Absent at a follower, and while the mesh loop does not run.
     pub routing: Option<Routing>,
-    /// Of the relays on its lanes.
+    /// The leading sender's.
+    pub mesh: Option<Overview>,
+    /// Of the relays on its lanes, and of those in trouble.
     #[serde(default)]
     pub labels: Labels,
     /// The leading sender's, while the fast router sends.

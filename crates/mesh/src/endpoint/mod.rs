@@ -3,6 +3,7 @@
 mod acks;
 mod arrivals;
 mod auditor;
+mod checks;
 mod confinement;
 mod fair_rate;
 mod fallback;
@@ -31,6 +32,8 @@ use std::time::Duration;
 use acks::Acks;
 use auditor::Auditor;
 use bytes::Bytes;
+use checks::Checks;
+pub use checks::{Check, Sightings};
 use fair_rate::FairRate;
 use fallback::Fallback;
 use flooding::Flooding;
@@ -111,6 +114,7 @@ pub struct MeshEndpoint {
     router: Router,
     /// The site `receiver` collects records only once it has further streams, and so traffic of its own.
     auditor: Option<Auditor>,
+    checks: Checks,
     /// To be told to the receiver.
     exclusions: VecDeque<(NodeId, Instant)>,
 
@@ -166,6 +170,7 @@ impl MeshEndpoint {
             sealer: None,
             router: Router::new(topology, [node.end(), far_end], rng.random()),
             auditor: (node.end() == NodeId::SENDER).then(|| Auditor::new(*charter.signer())),
+            checks: Checks::default(),
             is_member: charter.is_group(node),
             routes: Default::default(),
             slide: Slide::new(charter, key, incarnation),

@@ -163,8 +163,9 @@ impl MeshEndpoint {
         if !is_whole && matches!(verdict, Some(Verdict::Delivered { .. })) {
             self.router.handle_untraced_ack(now, serial);
         }
-        let verdict = verdict.filter(|_| is_whole).unwrap_or(Verdict::BROKEN);
-        self.router.handle_feedback(now, serial, Feedback { verdict, hops }, &mut self.outbox);
+        let feedback = Feedback { verdict: verdict.filter(|_| is_whole).unwrap_or(Verdict::BROKEN), hops };
+        self.checks.handle_feedback(serial, &feedback);
+        self.router.handle_feedback(now, serial, feedback, &mut self.outbox);
     }
 
     /// `None` if it does not open.

@@ -36,6 +36,7 @@ impl MeshEndpoint {
     /// Their links may be gone, or their reports come under the old key. Their data goes again.
     pub(super) fn abandon_flights(&mut self) {
         self.router.abandon(&mut self.outbox);
+        self.checks.abandon();
         self.outbox.handle_loss(0..self.outbox.end());
     }
 

@@ -50,7 +50,7 @@ pub struct Slide {
     /// pace.
     pub repeated_bytes_max: usize,
     /// From the latest forwarding graph.
-    is_bulk: bool,
+    pub is_bulk: bool,
     /// Oldest first.
     buffer: VecDeque<Held>,
     transits: Transits,

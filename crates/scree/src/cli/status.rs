@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use itertools::Itertools;
-use scree_endpoint::{Finding, Health, StreamSummary, Summary, warning};
+use scree_endpoint::{Answers, Finding, Health, StreamSummary, Summary, warning};
 use scree_node::process::printable;
 use serde_json::{Value, json};
 
@@ -15,7 +15,7 @@ use super::scope::stream_name;
 /// Follows the three values of [`Health`].
 const UNKNOWN: u8 = 3;
 /// `--json` has them all.
-const SUSPECTS_SHOWN_MAX: usize = 12;
+const NAMES_SHOWN_MAX: usize = 12;
 
 #[derive(clap::Args)]
 #[command(
@@ -72,6 +72,7 @@ impl Status {
             true => {
                 let mut all: Value = serde_json::from_str(&json)?;
                 (all["health"], all["findings"]) = (json!(health), json!(summary.findings));
+                all["answers"] = json!(summary.answers());
                 all.to_string()
             }
         };
@@ -119,7 +120,29 @@ impl admin::Status {
         let rows = [self.group_rows(), self.stream_rows(), self.disaster_rows(), self.further_rows(), self.mesh_rows()]
             .concat();
         let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {}", self.summary.labels.annotate(&text)));
-        findings.chain(all_well).chain([String::new()]).chain(rows).join("\n")
+        let Answers { send, redundancy, call } = self.summary.answers();
+        let answers = [("Can I send?", send), ("Is my redundancy intact?", redundancy), ("Whom do I call?", call)]
+            .map(|(question, answer)| format!("{question:<25} {}", answer.words));
+        let gap = || [String::new()];
+        findings.chain(all_well).chain(gap()).chain(answers).chain(gap()).chain(self.relay_rows()).chain(rows).join("\n")
+    }
+
+    fn relay_rows(&self) -> Vec<String> {
+        let Some(mesh) = &self.summary.mesh else { return Vec::new() };
+        let mut rows = vec![format!("relays   {}", mesh.relays)];
+        for (kind, groups) in [("provider", &mesh.providers), ("region", &mesh.regions)] {
+            rows.extend(groups.iter().take(NAMES_SHOWN_MAX).map(|it| {
+                let checks = format!("{} of {} checks in the last minute lost or late", it.failed_checks, it.checks);
+                format!("{kind:<8} {} is {}: {}; {checks}", printable(&it.name), it.state.name(), it.relays)
+            }));
+        }
+        for (state, relays) in &mesh.troubled.iter().chunk_by(|it| it.state) {
+            let relays = relays.map(|it| it.relay).collect_vec();
+            let more = if relays.len() > NAMES_SHOWN_MAX { " and more" } else { "" };
+            let names = self.summary.labels.annotate(&relays.iter().take(NAMES_SHOWN_MAX).join(" "));
+            rows.push(format!("{:<8} {names}{more}", state.name()));
+        }
+        rows
     }
 
     fn group_rows(&self) -> Vec<(&str, String)> {
@@ -210,13 +233,13 @@ impl admin::Status {
         let sets =
             (!sets.is_empty()).then(|| format!("{}, of dropping packets or lying about that", first_of(&sets, "; ")));
         let suspects = alone.into_iter().chain(sets).map(|words| ("suspects", words));
-        let rows = [("layer", routing.layer.to_string()), ("relays", relays)].into_iter().chain(suspects);
+        let rows = [("layer", routing.layer.to_string()), ("router", relays)].into_iter().chain(suspects);
         rows.chain([("paths", paths)]).chain(fleet).chain(lanes).chain(none).collect()
     }
 }
 
 fn first_of(suspects: &[impl std::fmt::Display], separator: &str) -> String {
-    let (shown, rest) = suspects.split_at(suspects.len().min(SUSPECTS_SHOWN_MAX));
+    let (shown, rest) = suspects.split_at(suspects.len().min(NAMES_SHOWN_MAX));
     let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
     format!("{}{more}", shown.iter().join(separator))
 }
