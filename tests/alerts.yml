@@ -18,6 +18,8 @@ tests:
       - {series: 'scree_wait_seconds_bucket{instance="well", le="0.1"}', values: 0+999x60}
       - {series: 'scree_wait_seconds_bucket{instance="well", le="0.5"}', values: 0+1000x60}
       - {series: 'scree_wait_seconds_bucket{instance="well", le="+Inf"}', values: 0+1000x60}
+      - {series: 'scree_provider_down{instance="well", provider="Acme"}', values: 0x60}
+      - {series: 'scree_provider_relays{instance="well", provider="Birch", state="degraded"}', values: 0x4 3 3 0x54}
       - {series: 'scree_exclusions_total{instance="well"}', values: 7x60}
       - {series: 'scree_suspected_relays{instance="well"}', values: 0x60}
       - {series: 'scree_suspected_sets{instance="well"}', values: 0x60}
@@ -42,6 +44,8 @@ tests:
       - {series: 'scree_wait_seconds_bucket{instance="ill", le="0.1"}', values: 0x9 0+900x50}
       - {series: 'scree_wait_seconds_bucket{instance="ill", le="0.5"}', values: 0x9 0+1000x50}
       - {series: 'scree_wait_seconds_bucket{instance="ill", le="+Inf"}', values: 0x9 0+1000x50}
+      - {series: 'scree_provider_down{instance="ill", provider="Acme"}', values: 0x9 1x50}
+      - {series: 'scree_provider_relays{instance="ill", provider="Birch", state="degraded"}', values: 0x9 3x50}
       - {series: 'scree_exclusions_total{instance="ill"}', values: 0x9 1x50}
       - {series: 'scree_suspected_relays{instance="ill"}', values: 0x9 1x50}
       - {series: 'scree_suspected_sets{instance="unsure"}', values: 0x9 1x50}
@@ -72,6 +76,8 @@ tests:
           - {labels: '{alertname="ScreeWindowFilling", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeSlow", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeFewPaths", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeProviderDown", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeProviderDegraded", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeRelaysExcluded", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeRelaysSuspected", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeRelaysSuspected", instance="unsure"}', value: 1}

@@ -70,7 +70,7 @@ def test_the_leaders_metrics_are_well_formed_and_have_all_that_the_alerts_use(gr
         lambda: re.match(".*member_absent.*", fetch(f"http://{groups.admin(leader)}/metrics"), re.DOTALL)
     )[0]
     promtool("check", "metrics", text=metrics)
-    used = set(re.findall(r"scree_(?!reader_)\w+", RULES.read_text()))
+    used = set(re.findall(r"scree_(?!reader_|provider_)\w+", RULES.read_text()))
     assert used <= set(re.findall(r"^scree_\w+", metrics, re.MULTILINE))
 
 

@@ -4,11 +4,13 @@ import json
 import os
 import re
 import shutil
+import subprocess
+from collections.abc import Callable
 
 import pytest
 import scree
-from conftest import PATIENCE_S, eventually, fetch, run_scree
-from playwright.sync_api import expect, sync_playwright
+from conftest import PATIENCE_S, Mesh, eventually, fetch, run_scree
+from playwright.sync_api import Page, expect, sync_playwright
 
 expect.set_options(timeout=1000 * PATIENCE_S)
 
@@ -42,9 +44,11 @@ def test_it_follows_the_stream_into_a_stall_and_owns_up_to_a_dead_sender(mesh, p
     expect(page.locator("#findings")).to_contain_text("The receiver has not been heard")
     expect(page.locator("#window")).to_contain_text("unsaved, the oldest for")
     expect(page).to_have_title("Critical · Scree")
+    expect(page.locator("#send.bad")).to_contain_text("No: no path")
     mesh.inject("resume", nodes=["receiver"])
     mesh.inject("kill", nodes=["sender"])
     expect(page.locator("#health")).to_have_text("No contact")
+    expect(page.locator("#send.bad")).to_contain_text("Not known")
     mesh.inject("start", nodes=["sender"], disk="kept")
     expect(page.locator("#health")).to_have_text("Healthy")
 
@@ -72,6 +76,38 @@ def test_it_lists_the_streams_and_draws_the_one_that_is_chosen(make_mesh, page):
     expect(page.locator("main")).to_be_hidden()
 
 
+def test_every_view_names_a_dark_provider_as_text_until_it_is_back(make_mesh: Callable[..., Mesh], page: Page) -> None:
+    dark = '<img src=x> "B\\irch" \u202e'
+    labels = {
+        f"r{index}": {"name": f"pop-{index}", "region": ["west", "east"][index % 2], "provider": provider}
+        for index, provider in enumerate(["Acme", "Acme", dark, dark, "Cedar", "Cedar", "Cedar", "Cedar"])
+    }
+    mesh = make_mesh([["sender", f"r{index}", f"r{index + 1}", "receiver"] for index in (0, 2, 4, 6)], labels=labels)
+    mesh.keep_sending()
+    page.goto(mesh.sender_admin)
+    expect(page.locator("#map .mark.up")).to_have_count(8)
+    expect(page.locator("#answers dd")).to_contain_text(["Yes", "Yes", "Nobody"])
+
+    mesh.inject("kill", nodes=["r2", "r3"])
+    code, words = mesh.await_findings("provider_down")
+    shown = dark.replace("\u202e", "\\u202e")
+    assert code == 1 and shown in words and "Acme" not in words and "Cedar" not in words
+    status = run_scree("status", "--at", mesh.sender_admin).stdout
+    assert re.search(rf"Whom do I call\? +{re.escape(shown)} \(2 down\)\.\n", status) and "\u202e" not in status
+    metrics = fetch(f"{mesh.sender_admin}/metrics")
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+    assert f"scree_provider_down{{provider={json.dumps(dark, ensure_ascii=False)}}} 1\n" in metrics
+    assert 'scree_provider_relays{provider="Cedar",state="up"} 4\n' in metrics
+    assert "\nscree_can_send 1\n" in metrics and "\nscree_redundancy_intact 0\n" in metrics
+    expect(page.locator("#answers dd")).to_contain_text(["Yes", "No: provider down", shown])
+    expect(page.get_by_label("Providers").locator("tr").nth(1)).to_contain_text(f"{dark}down")
+    expect(page.locator("#map .mark.down")).to_have_count(2)
+    expect(page.locator("img")).to_have_count(1)
+
+    mesh.inject("start", nodes=["r2", "r3"], disk="kept")
+    mesh.await_findings()
+
+
 def test_every_view_tells_a_suspected_dropper_from_its_honest_neighbour(make_mesh, page):
     mesh = make_mesh([["sender", "r0", "r1", "receiver"]])
     mesh.inject("corrupt", relays=["r0"], **{"as": {"kind": "alibi", "one_in": 50}})
@@ -84,9 +120,9 @@ def test_every_view_tells_a_suspected_dropper_from_its_honest_neighbour(make_mes
     assert re.search("suspects +r0, of dropping packets", run_scree("status", "--at", mesh.sender_admin).stdout)
     assert "\nscree_suspected_relays 1\n" in fetch(f"{mesh.sender_admin}/metrics")
     page.goto(mesh.sender_admin)
-    expect(page.locator("#map .mark.suspected")).to_have_count(1)
+    expect(page.locator("#map .mark.degraded")).to_have_count(1)
     page.locator('#map a[href="#r0"]').click()
-    expect(page.locator("#relay h3")).to_contain_text("suspected")
+    expect(page.locator("#relay h3")).to_contain_text("degraded")
     expect(page.locator("#relay")).to_contain_text("It is suspected of dropping packets")
 
 
@@ -100,7 +136,7 @@ def test_every_view_names_a_set_where_the_drops_rest_on_witnesses(make_mesh, pag
     assert re.search("\nscree_suspected_sets [1-9]", fetch(f"{mesh.sender_admin}/metrics"))
     page.goto(mesh.sender_admin)
     expect(page.locator("#relay .one-of").first).to_contain_text(re.compile("One of these .* r8"))
-    expect(page.locator("#map .mark.suspected")).to_have_count(0)
+    expect(page.locator("#map .mark.up")).to_have_count(9)
 
 
 def test_a_convicted_relay_shows_its_counts_its_offence_and_evidence_that_verifies(mesh, page, folder):
@@ -108,7 +144,7 @@ def test_a_convicted_relay_shows_its_counts_its_offence_and_evidence_that_verifi
     mesh.keep_sending()
     relay = eventually(lambda: mesh.get("/exclusions"))[0]["relay"]
     page.goto(mesh.sender_admin)
-    expect(page.locator("#relay tr", has_text=relay)).to_contain_text(re.compile("excluded|on parole"))
+    expect(page.locator("#relay tr", has_text=relay)).to_contain_text("convicted")
     page.locator(f'#map a[href="#{relay}"]').click()
     expect(page.locator("#relay .offence").first).to_contain_text("Its key signed")
     expect(page.locator("#relay tr", has_text="Packets delivered")).to_contain_text(re.compile("[1-9]"))

@@ -59,8 +59,8 @@ def test_the_metrics_are_well_formed_count_every_message_and_have_all_that_the_a
         promtool("check", "metrics", text=metrics)
         assert "scree_saved_position 1234\n" in metrics
     assert 'scree_finding{reason="no_neighbours"} 2\n' in sender
-    # test_groups.py looks for all of them at a group's leader, and the next test for those of named readers.
-    of_lone_ends = set(re.findall(r"scree_(?!group_|member_|reader_)\w+", RULES.read_text()))
+    # test_groups.py looks for those of groups, test_page.py for those of providers, and the next test for named readers'.
+    of_lone_ends = set(re.findall(r"scree_(?!group_|member_|reader_|provider_)\w+", RULES.read_text()))
     assert of_lone_ends <= set(re.findall(r"^scree_\w+", sender, re.MULTILINE))
 
 

@@ -104,6 +104,20 @@ groups:
         annotations:
           summary: "Disjoint paths are down to {{ $value }}. `scree fleet` shows which relays are silent."
 
+      - alert: ScreeProviderDown
+        expr: scree_provider_down == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The relays of {{ $labels.provider }} do not answer."
+
+      - alert: ScreeProviderDegraded
+        expr: scree_provider_relays{state="degraded"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} relays of {{ $labels.provider }} lose or delay packets."
+
       - alert: ScreeRelaysExcluded
         expr: increase(scree_exclusions_total[30m]) > 0
         labels: {severity: ticket}

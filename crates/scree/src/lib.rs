@@ -5,8 +5,9 @@ mod declare;
 mod init;
 mod inventory;
 mod plan;
+mod proposal;
 
 pub use declare::{adopt_stream, found_stream};
 pub use init::{Secrets, enrol, init, init_share};
-pub use inventory::Inventory;
 pub use plan::Plan;
+pub use proposal::Proposal;

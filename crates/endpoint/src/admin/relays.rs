@@ -141,8 +141,11 @@ impl<R: Role> Admin<R> {
 impl Places {
     fn find(topology: &Topology) -> Places {
         let neighbours = topology.neighbours();
-        let [from_sender, from_receiver] = [NodeId::SENDER, NodeId::RECEIVER].map(|end| Topology::hops_from(end, &neighbours));
-        Places(from_sender.into_iter().zip(from_receiver).map(|(one, other)| Some(one? as i32 - other? as i32)).collect())
+        let [from_sender, from_receiver] =
+            [NodeId::SENDER, NodeId::RECEIVER].map(|end| Topology::hops_from(end, &neighbours));
+        Places(
+            from_sender.into_iter().zip(from_receiver).map(|(one, other)| Some(one? as i32 - other? as i32)).collect(),
+        )
     }
 }
 

@@ -81,7 +81,13 @@ impl Summary {
     }
 
     fn reasons(&self, counts: impl Fn(&Finding) -> bool) -> Option<String> {
-        let reasons = self.findings.iter().filter(|it| counts(it)).map(|it| printable(&it.reason)).unique().join(", ");
+        let reasons = self
+            .findings
+            .iter()
+            .filter(|it| counts(it))
+            .map(|it| printable(&it.reason).replace('_', " "))
+            .unique()
+            .join(", ");
         (!reasons.is_empty()).then_some(reasons)
     }
 }

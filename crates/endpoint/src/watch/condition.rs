@@ -15,7 +15,9 @@ pub fn condition_of(finding: &Finding) -> Condition {
         // The receiver cannot know what it has yet to get.
         "behind" | "trickle" | "awaiting_receipt" | "receiver_not_saving" => Condition::Behind,
         // Of the mesh. An end that hears the answer has a path.
-        "no_path" | "no_neighbours" | "fallback" | "few_paths" | "member_cut_off" | "provider_down" | "region_down" => Condition::Sound,
+        "no_path" | "no_neighbours" | "fallback" | "few_paths" | "member_cut_off" | "provider_down" | "region_down" => {
+            Condition::Sound
+        }
         // Of the clients and the settings.
         "window_full"
         | "intake_closed"

@@ -47,7 +47,8 @@ impl<R: Role> Watch<R> {
     ) -> Vec<Vec<NodeId>> {
         let (reply, sightings) = oneshot::channel();
         mesh_endpoint.call(|mesh_endpoint, now| drop(reply.send(mesh_endpoint.take_sightings(now))));
-        let (sightings, charter, labels) = (sightings.await.ok().flatten(), self.papers.charter(), self.papers.labels());
+        let (sightings, charter, labels) =
+            (sightings.await.ok().flatten(), self.papers.charter(), self.papers.labels());
         let mut checkup = self.checkup.lock().await;
         let Some((sightings, topology)) = sightings.zip(charter.topology.as_ref()) else {
             (*checkup, self.samples().overview) = (None, None);

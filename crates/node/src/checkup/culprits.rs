@@ -49,7 +49,8 @@ pub fn find(mut crossings: Vec<&Crossing>, peers: impl Fn(Suspect) -> usize) -> 
 
 fn likeliest(crossings: &[&Crossing], peers: impl Fn(Suspect) -> usize) -> Option<Suspect> {
     let failed = crossings.iter().filter(|crossing| crossing.has_failed);
-    let mut counts: BTreeMap<Suspect, Count> = failed.flat_map(|it| &it.suspects).map(|&it| (it, Count::default())).collect();
+    let mut counts: BTreeMap<Suspect, Count> =
+        failed.flat_map(|it| &it.suspects).map(|&it| (it, Count::default())).collect();
     let mut total = Count::default();
     for crossing in crossings {
         total.add(crossing);

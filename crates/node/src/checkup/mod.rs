@@ -180,7 +180,8 @@ impl Checkup {
             suspects: self.suspects(from).chain(self.suspects(to)).unique().collect(),
             has_failed: time.is_none_or(|&time| time > 2 * best[&link] + LATENESS),
         };
-        let of_check = |check: &Check| links(check).zip(check.round_trips.iter().map(Some).chain([None])).map(crossing).collect();
+        let of_check =
+            |check: &Check| links(check).zip(check.round_trips.iter().map(Some).chain([None])).map(crossing).collect();
         self.checks.iter().map(|(_, check)| of_check(check)).collect()
     }
 
@@ -248,7 +249,10 @@ impl Checkup {
         };
         let find = |rounds: u64| {
             let recent = self.checks.iter().zip(crossings).filter(|((round, _), _)| round + rounds > self.round);
-            culprits::find(recent.flat_map(|(_, it)| it).filter(|it| !it.suspects.iter().any(is_explained)).collect(), peers)
+            culprits::find(
+                recent.flat_map(|(_, it)| it).filter(|it| !it.suspects.iter().any(is_explained)).collect(),
+                peers,
+            )
         };
         let culprits: BTreeSet<Suspect> = [SHORT_ROUNDS, LONG_ROUNDS].into_iter().flat_map(find).collect();
 
@@ -328,7 +332,9 @@ impl Checkup {
         let groups = index::sample(&mut self.rng, self.groups.len(), CANDIDATES_MAX.min(self.groups.len()));
         let group = &self.groups[groups.into_iter().min_by_key(|&group| age(self.groups[group].news))?];
         let relays = group.relays.choose_multiple(&mut self.rng, CANDIDATES_MAX);
-        relays.copied().min_by_key(|relay| (self.state(*relay) == State::Convicted, age(self.relays[relay.index()].news)))
+        relays
+            .copied()
+            .min_by_key(|relay| (self.state(*relay) == State::Convicted, age(self.relays[relay.index()].news)))
     }
 
     fn path_over(&mut self, node: NodeId) -> Option<Vec<NodeId>> {

@@ -41,7 +41,8 @@ impl Paths {
             let (mut here, length_max) = (relay, path.len() + LINKS_MAX);
             while here != end {
                 let peers = &self.neighbours[here.index()];
-                let nearer = peers.iter().find(|peer| hops[peer.index()].is_some_and(|it| Some(it) < hops[here.index()]));
+                let nearer =
+                    peers.iter().find(|peer| hops[peer.index()].is_some_and(|it| Some(it) < hops[here.index()]));
                 let choices = peers.choose_multiple(rng, CHOICES_MAX).chain(nearer);
                 let price = |&peer: &NodeId| {
                     let links = hops[peer.index()].filter(|_| !path.contains(&peer))? as f32;

@@ -43,7 +43,8 @@ impl World {
             }
         }
         let label = |relay: NodeId| {
-            let (region, provider) = (format!("region {}", relay.index() % 5), format!("p{}", provider(relay).unwrap()));
+            let (region, provider) =
+                (format!("region {}", relay.index() % 5), format!("p{}", provider(relay).unwrap()));
             (relay, Label { name: relay.to_string(), region, provider })
         };
         let labels = Labels((0..relays).map(NodeId::relay).map(label).collect());
@@ -117,7 +118,8 @@ fn a_provider_that_loses_or_delays_a_fifth_ranks_first_within_a_minute() {
 #[test]
 fn failures_that_fall_on_all_alike_name_nobody() {
     for (relays, seed) in itertools::iproduct!([12, 600], 0..3) {
-        let crowded = |_, luck| [Fate::Lost, Fate::Late, Fate::Late].get((luck * 20.0) as usize).map_or(Fate::Passed, |&it| it);
+        let crowded =
+            |_, luck| [Fate::Lost, Fate::Late, Fate::Late].get((luck * 20.0) as usize).map_or(Fate::Passed, |&it| it);
         assert_eq!(World::warm(relays, FLOWING, seed).run(600, crowded), BTreeSet::new(), "{relays} {seed}");
     }
 }
@@ -145,7 +147,10 @@ fn liars_get_no_provider_called_down_that_an_honest_relay_reaches_and_none_calle
         let mut world = World::warm(600, FLOWING, seed);
         let is_liar = |node: NodeId| provider(node).is_some_and(|it| it != 7 && it % 3 != 0);
         for _ in 0..120 {
-            world.run(1, |[from, to], _| if is_liar(from) && provider(to) == Some(7) { Fate::Lost } else { Fate::Passed });
+            world.run(
+                1,
+                |[from, to], _| if is_liar(from) && provider(to) == Some(7) { Fate::Lost } else { Fate::Passed },
+            );
             assert!(world.worst().1 < State::Down && world.checkup.overview().relays.convicted == 0);
         }
     }

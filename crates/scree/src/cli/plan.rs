@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use scree::Inventory;
+use scree::Proposal;
 use scree_node::membership::topology_file::TopologyFile;
 use scree_node::output;
 
@@ -12,15 +12,8 @@ use super::values;
 
 #[derive(clap::Args)]
 pub struct Plan {
-    /// CSV with the columns name, role (sender, receiver or relay), address, region and provider
-    inventory: PathBuf,
-    /// The regions that paths cross, from the sender on, such as west,north+south,east. A + joins those that lie side
-    /// by side. Without it, both ends are linked to the same relays
-    #[arg(long, value_delimiter = ',')]
-    route: Vec<String>,
-    /// How many links each relay gets to the next region, besides one to its own provider
-    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..=64))]
-    links: u8,
+    #[command(flatten)]
+    proposal: Proposal,
     /// Gets topology.json for `scree init`, and hosts.ini for Ansible. Without it, nothing is written
     #[arg(long, value_parser = values::new_folder())]
     dir: Option<PathBuf>,
@@ -28,8 +21,7 @@ pub struct Plan {
 
 impl Plan {
     pub fn run(self) -> Result<()> {
-        let route = self.route.iter().map(|stage| stage.split('+').map(|it| it.trim().to_owned()).collect());
-        let file = Inventory::read(&self.inventory)?.propose(&route.collect_vec(), self.links.into())?;
+        let file = self.proposal.topology_file()?;
         let (hosts, strength) = (ansible_inventory(&file)?, file.strength()?);
         outln!("relays: {}\nlinks: {}\n{strength}", file.relays, file.links.len())?;
         let Some(dir) = self.dir else { return Ok(()) };

@@ -124,7 +124,14 @@ impl admin::Status {
         let answers = [("Can I send?", send), ("Is my redundancy intact?", redundancy), ("Whom do I call?", call)]
             .map(|(question, answer)| format!("{question:<25} {}", answer.words));
         let gap = || [String::new()];
-        findings.chain(all_well).chain(gap()).chain(answers).chain(gap()).chain(self.relay_rows()).chain(rows).join("\n")
+        findings
+            .chain(all_well)
+            .chain(gap())
+            .chain(answers)
+            .chain(gap())
+            .chain(self.relay_rows())
+            .chain(rows)
+            .join("\n")
     }
 
     fn relay_rows(&self) -> Vec<String> {

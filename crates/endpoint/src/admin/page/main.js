@@ -1,8 +1,9 @@
 // Asks the endpoint once a second, and draws what it says.
 
 import { drawChart } from "./chart.js";
+import { drawGroups } from "./groups.js";
 import { drawMesh } from "./mesh.js";
-import { drawRelay, drawSuspects } from "./relay.js";
+import { drawRelay, drawTroubled } from "./relay.js";
 import { clock, count, html, percent, plural, span, update } from "./show.js";
 
 const POLL_GAP_MS = 1000;
@@ -37,17 +38,20 @@ async function refresh() {
   if (!site || !mains) {
     const since = latest ? ` What is shown below is from ${clock(latest.status.last_second.unix_s)}.` : "";
     drawMembers({});
+    drawAnswers({});
     return drawVerdict("unknown", [`The endpoint does not answer.${since}`]);
   }
   if (chosen !== chosenRelay()) return;
   drawVerdict(site.health, site.health === "ok" ? [allWell(status ?? site)] : site.findings.map((finding) => finding.words));
+  drawAnswers(site.answers);
+  drawGroups(site.mesh);
   drawMembers(site);
   drawStreams(site);
   // A stream that is not open has no figures.
   $("main").hidden = !status || !history;
   if ($("main").hidden) return;
-  const { fleet, disjoint_paths } = site;
-  latest = { status: { ...status, fleet, disjoint_paths }, history, survey, layout, dossier, chosen };
+  const { fleet, disjoint_paths, mesh, labels } = site;
+  latest = { status: { ...status, fleet, disjoint_paths, mesh, labels }, history, survey, layout, dossier, chosen };
   drawReaders(status);
   drawFigures(latest);
 }
@@ -74,6 +78,14 @@ function drawVerdict(health, sentences) {
     $("#findings"),
     sentences.map((words) => html("p", {}, words)),
   );
+}
+
+function drawAnswers(answers) {
+  for (const card of $("#answers").children) {
+    const { is_good: isGood, words } = answers[card.id] ?? { words: "Not known." };
+    card.classList.toggle("bad", !isGood);
+    update(card.lastChild, [html("span", {}, words)]);
+  }
 }
 
 function drawMembers({ node, group }) {
@@ -113,12 +125,12 @@ function drawFigures({ status, history, survey, layout, dossier, chosen }) {
   drawCharts(status, history);
   if (!status.window) return;
   // A sender that follows, or has been fenced, knows nothing of the mesh.
-  const mesh = survey ?? { relays: [], lanes: [] };
-  drawMesh(mesh, layout ?? { relays: 0, places: {}, labels: {} }, chosen, status.disjoint_paths);
+  const mesh = survey ?? { relays: [], lanes: [], states: {} };
+  drawMesh(mesh, layout ?? { relays: 0, places: {}, labels: {} }, chosen, status);
   if (status.fleet.silent) $("#routes").append(` · ${count(status.fleet.silent)} silent`);
   if (!survey) $("#routes").textContent = status.group ? "Only the leader uses the mesh" : "This sender is not in the mesh";
   if (chosen) drawRelay(chosen, dossier, nowS);
-  else drawSuspects(mesh, layout?.labels ?? {});
+  else drawTroubled(status, mesh, { ...layout?.labels, ...status.labels });
 }
 
 function drawCharts({ last_second: second, window, producers }, history) {

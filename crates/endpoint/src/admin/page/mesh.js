@@ -3,7 +3,7 @@
 // Links are left out, but for those in use: a mesh of 600 relays has ten thousand. A relay keeps its spot for as long
 // as the same relays are shown, so that the eye can follow it.
 
-import { CELL, STANDINGS, count, fill, html, nameOf, plural, span, standingOf, svg, symbol, update } from "./show.js";
+import { CELL, STATES, count, fill, html, nameOf, plural, span, svg, symbol, update } from "./show.js";
 
 const PITCH_MAX = 40;
 const PITCH_MIN = 4;
@@ -11,26 +11,20 @@ const PITCH_MIN = 4;
 const GAP = 1.25;
 const ENDPOINT_ROOM = 78;
 const LABEL_ROOM = 14;
-// Under attack nearly every relay is avoided a little, so only those with many strikes stand out.
-const FAINTEST = 0.2;
-const BRIGHTEST_STRIKES = 3;
 
 const map = document.querySelector("#map");
 const [relayLayer, laneLayer, nameLayer] = [svg("g"), svg("g"), svg("g")];
 map.append(relayLayer, laneLayer, nameLayer);
 let drawn = { key: null, spots: new Map() };
 
-export function drawMesh(survey, layout, chosen, paths) {
+export function drawMesh(survey, layout, chosen, { disjoint_paths: paths, mesh }) {
   const [width, height] = [map.clientWidth, map.clientHeight];
   const key = JSON.stringify([width, height, layout]);
   if (key !== drawn.key) drawn = { key, labels: layout.labels, ...arrange(layout, width, height) };
 
-  const carrying = new Set(survey.lanes.flat());
-  const isAccused = ({ standing, suspected }) => suspected || standing === "on_parole";
-  const shown = (it) => (carrying.has(it.relay) && !isAccused(it) ? "carrying" : standingOf(it));
-  for (const relay of survey.relays) restyle(relay, shown(relay), relay.relay === chosen);
+  for (const [relay, state] of Object.entries(survey.states)) restyle(relay, state, relay === chosen);
   drawLanes(survey.lanes, width, height);
-  drawLegend(survey.relays.map(shown));
+  drawLegend(mesh?.relays ?? {});
 
   const part = survey.relays.length < layout.relays ? `${count(survey.relays.length)} of ` : "";
   const copies = survey.copies === 1 ? "1 copy" : `${survey.copies} copies`;
@@ -81,12 +75,11 @@ function makeLink(name, title, x, y, pitch) {
   return svg("a", { href: `#${name}`, transform, tabindex: -1 }, svg("title", {}, title), cell, svg("path"));
 }
 
-function restyle({ relay, strikes }, standing, isChosen) {
+function restyle(relay, state, isChosen) {
   const link = drawn.spots.get(relay)?.link;
   if (!link) return;
   link.classList.toggle("chosen", isChosen);
-  const opacity = standing === "avoided" ? Math.min(1, FAINTEST + strikes / BRIGHTEST_STRIKES) : 1;
-  fill(link.lastChild, { class: `mark ${standing}`, d: STANDINGS[standing].shape, opacity });
+  fill(link.lastChild, { class: `mark ${state}`, d: STATES[state].shape });
 }
 
 function drawLanes(lanes, width, height) {
@@ -117,10 +110,7 @@ function curve([first, ...rest]) {
   return `M${first.x} ${first.y}${steps.join("")}`;
 }
 
-function drawLegend(standings) {
-  const entries = Object.entries(STANDINGS).map(([standing, { name }]) => {
-    const number = standings.filter((other) => other === standing).length;
-    return html("li", {}, symbol(standing), html("b", {}, count(number)), name);
-  });
-  update(document.querySelector("#legend"), entries);
+function drawLegend(tally) {
+  const entry = ([state, { name }]) => html("li", {}, symbol(state), html("b", {}, count(tally[state] ?? 0)), name);
+  update(document.querySelector("#legend"), Object.entries(STATES).map(entry));
 }

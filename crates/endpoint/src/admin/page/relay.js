@@ -1,8 +1,15 @@
 // The side panel: one relay in full, or else the relays most worth a look.
 
-import { STANDINGS, count, date, html, nameOf, plural, span, standingOf, symbol, update } from "./show.js";
+import { STATES, count, date, html, nameOf, plural, row, span, symbol, update } from "./show.js";
 
 const SUSPECTS_MAX = 12;
+const MEANINGS = {
+  up: "It answered when it was last tried. That does not show that it is honest.",
+  degraded: "More is lost or late on its links than elsewhere. Its neighbours could be the cause.",
+  down: "It, or all that was tried of its provider or region, does not answer. Its neighbours could be the cause.",
+  convicted: "Its key has signed what no honest relay would. The key may have been stolen.",
+  unknown: "No check has got to it lately.",
+};
 const COUNTS = {
   delivered: "Packets delivered",
   lost: "Lost with no reason given",
@@ -10,8 +17,7 @@ const COUNTS = {
 };
 
 const panel = document.querySelector("#relay");
-const row = (tag, ...cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
-const badge = (standing) => html("span", {}, symbol(standing), STANDINGS[standing].name);
+const badge = (state) => html("span", {}, symbol(state), STATES[state].name);
 const closer = () => html("a", { href: "#" }, "Close");
 const hint = (text) => html("p", { class: "quiet" }, text);
 
@@ -20,18 +26,16 @@ function oneOf(set, labels) {
   return html("p", { class: "one-of" }, "One of these is suspected of dropping packets, or of lying about that:", ...links);
 }
 
-export function drawSuspects(survey, labels) {
-  const isConvicted = ({ standing }) => standing === "excluded" || standing === "on_parole";
-  const suspects = survey.relays.filter((relay) => isConvicted(relay) || relay.standing === "avoided");
-  const rank = (it) => 2 * isConvicted(it) + it.suspected;
-  suspects.sort((one, other) => rank(other) - rank(one) || other.strikes - one.strikes);
-  const rows = suspects.slice(0, SUSPECTS_MAX).map((it) => {
-    const link = html("a", { href: `#${it.relay}` }, nameOf(it.relay, labels));
-    return row("td", link, badge(standingOf(it)), count(it.lost), it.strikes.toFixed(1));
+export function drawTroubled({ mesh }, survey, labels) {
+  const { degraded = 0, down = 0, convicted = 0 } = mesh?.relays ?? {};
+  const rows = (mesh?.troubled ?? []).slice(0, SUSPECTS_MAX).map(({ relay, state }) => {
+    const link = html("a", { href: `#${relay}` }, nameOf(relay, labels));
+    return row("td", link, html("bdi", {}, labels[relay]?.provider ?? ""), badge(state));
   });
-  const table = html("table", {}, row("th", "Relay", "Standing", "Lost", "Strikes"), ...rows);
-  const rest = suspects.length > rows.length ? `And ${count(suspects.length - rows.length)} more. ` : "";
-  const list = rows.length ? table : html("p", {}, "None is avoided or excluded.");
+  const table = html("table", {}, row("th", "Relay", "Provider", "State"), ...rows);
+  const more = degraded + down + convicted - rows.length;
+  const rest = more ? `And ${count(more)} more. ` : "";
+  const list = rows.length ? table : html("p", {}, "None is degraded, down or convicted.");
   const sets = new Map(survey.relays.map(({ suspected_set: set }) => [set.join(), set]));
   const shownSets = [...sets.values()].filter((set) => set.length).slice(0, SUSPECTS_MAX);
   update(panel, [...shownSets.map((set) => oneOf(set, labels)), list, hint(`${rest}Pick any relay on the map for its counts and evidence.`)]);
@@ -42,13 +46,15 @@ export function drawRelay(name, dossier, nowS) {
   const { label } = dossier;
   const earlier = dossier.exclusions - dossier.offences.length;
   update(panel, [
-    html("h3", {}, label?.name ?? name, dossier.standing ? badge(standingOf(dossier)) : "", closer()),
+    html("h3", {}, label?.name ?? name, badge(dossier.state), closer()),
     ...(label ? [hint([dossier.relay, label.region, label.provider].filter(Boolean).join(" · "))] : []),
-    html("p", {}, dossier.reason),
-    ...(dossier.suspected_set?.length ? [oneOf(dossier.suspected_set, {})] : []),
-    html("table", {}, ...(dossier.standing ? counts(dossier) : []), ...contact(dossier, nowS)),
+    html("p", {}, MEANINGS[dossier.state]),
     ...dossier.offences.map((offence) => describe(offence, nowS)),
     ...(earlier ? [hint(`And ${plural(earlier, "earlier exclusion")}.`)] : []),
+    html("h2", {}, `The router's view${dossier.standing ? `: ${dossier.standing.replace("_", " ")}` : ""}`),
+    hint(dossier.reason),
+    ...(dossier.suspected_set?.length ? [oneOf(dossier.suspected_set, {})] : []),
+    html("table", {}, ...(dossier.standing ? counts(dossier) : []), ...contact(dossier, nowS)),
   ]);
 }
 

@@ -18,27 +18,24 @@ const circle = (r) => `M${-r} 0a${r} ${r} 0 1 0 ${2 * r} 0a${r} ${r} 0 1 0 ${-2 
 
 // Shapes are drawn for a cell of this size, centred on the origin.
 export const CELL = 16;
-export const STANDINGS = {
-  carrying: { name: "carrying", shape: circle(4.5) },
-  trusted: { name: "trusted", shape: circle(3) },
-  untried: { name: "unproven", shape: circle(1.3) },
-  avoided: { name: "avoided", shape: circle(2.8) },
-  suspected: { name: "suspected", shape: "M0 -4.2L4.2 3.2L-4.2 3.2Z" },
-  excluded: { name: "excluded", shape: "M-2.7 -2.7L2.7 2.7M-2.7 2.7L2.7 -2.7" },
-  on_parole: { name: "on parole", shape: "M0 -4.5L4.5 0L0 4.5L-4.5 0Z" },
+export const STATES = {
+  up: { name: "up", shape: circle(3) },
+  degraded: { name: "degraded", shape: "M0 -4.2L4.2 3.2L-4.2 3.2Z" },
+  down: { name: "down", shape: "M-3.4 -3.4H3.4V3.4H-3.4Z" },
+  convicted: { name: "convicted", shape: "M-3.2 -3.2L3.2 3.2M-3.2 3.2L3.2 -3.2" },
+  unknown: { name: "not known", shape: circle(1.3) },
 };
 
-// An exclusion says more than a suspicion.
-export const standingOf = ({ standing, suspected }) => (suspected && standing === "avoided" ? "suspected" : standing);
-
-export function symbol(standing) {
-  const mark = svg("path", { class: `mark ${standing}`, d: STANDINGS[standing].shape });
+export function symbol(state) {
+  const mark = svg("path", { class: `mark ${state}`, d: STATES[state].shape });
   return svg("svg", { class: "symbol", viewBox: `${-CELL / 2} ${-CELL / 2} ${CELL} ${CELL}` }, mark);
 }
 
 // Strings become text nodes, so nothing that a producer or a relay says can become markup.
 export const html = (tag, ...content) => fill(document.createElement(tag), ...content);
 export const svg = (tag, ...content) => fill(document.createElementNS("http://www.w3.org/2000/svg", tag), ...content);
+
+export const row = (tag, ...cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
 
 export function fill(element, attributes = {}, ...children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
