@@ -126,6 +126,8 @@ def test_the_package_has_the_program_where_its_units_look_and_playbooks_that_tak
     rows = [f"my-{role},{role},192.0.2.1,," for role in ["sender", "relay", "receiver"]]
     (folder / "all.csv").write_text("\n".join(["name,role,address,region,provider", *rows]))
     run_scree("plan", folder / "all.csv", "--dir", folder)
+    rehearsal = [folder / "usr/bin/scree-rehearse", folder / "all.csv", "--rate", "100", "--seconds", "1"]
+    assert "All was saved" in subprocess.check_output(rehearsal, text=True)
     environment = {**os.environ, "LC_ALL": "C.UTF-8", "ANSIBLE_HOME": str(folder)}
 
     def hosts(playbook):
@@ -135,4 +137,5 @@ def test_the_package_has_the_program_where_its_units_look_and_playbooks_that_tak
         return re.findall(r"my-(\w+)", said)
 
     assert (hosts("rekey"), hosts("upgrade")) == (["relay"], ["relay", "receiver", "sender"])
+    assert hosts("add-stream") == ["receiver", "sender", "sender"]
     assert sorted(hosts("deploy")) == ["receiver", "relay", "sender"]

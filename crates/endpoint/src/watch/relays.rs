@@ -80,7 +80,7 @@ pub fn findings(overview: &Overview) -> impl Iterator<Item = Finding> {
         let found = match down.len() {
             0 => return None,
             1 => format!("The {kind} {names} is down"),
-            ..=NAMES_MAX => format!("The {kind}s {names} are down"),
+            2..=NAMES_MAX => format!("The {kind}s {names} are down"),
             _ => format!("The {kind}s {names} and others are down"),
         };
         Some(warning(&format!("{kind}_down"), format!("{found}: those relays do not answer through their neighbours.")))

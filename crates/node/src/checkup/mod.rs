@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use scree_base::{Label, Labels, NodeId, Topology};
 use scree_mesh::{Check, Sightings};
 
-use self::culprits::{Crossing, Suspect};
+use self::culprits::{Crossing, Fate, Suspect};
 pub use self::overview::{GroupRow, LISTED_MAX, Overview, RelayRow, State, Tally};
 use self::paths::{Fitness, Paths};
 
@@ -34,8 +34,9 @@ const RESERVE: f64 = 200.0;
 /// Beyond the reserve at most, as at the start.
 const SPARE_MAX: f64 = 40.0;
 /// Checks are judged over the latest rounds, to be quick, and over all that are kept, to see rare failures.
-const SHORT_ROUNDS: u64 = 10;
+const SHORT_ROUNDS: u64 = 16;
 const LONG_ROUNDS: u64 = 60;
+const PERIOD_ROUNDS: u64 = 4;
 /// A relay is down only after so many lost checks in a row, and so long a silence, which outlasts a restart.
 const MISSES_MIN: u8 = 3;
 const SILENT_ROUNDS: u64 = 6;
@@ -176,13 +177,19 @@ impl Checkup {
         for (link, &time) in self.checks.iter().flat_map(|(_, check)| links(check).zip(&check.round_trips)) {
             best.entry(link).and_modify(|best| *best = time.min(*best)).or_insert(time);
         }
-        let crossing = |(link @ (from, to), time): ((NodeId, NodeId), Option<&Duration>)| Crossing {
-            suspects: self.suspects(from).chain(self.suspects(to)).unique().collect(),
-            has_failed: time.is_none_or(|&time| time > 2 * best[&link] + LATENESS),
+        let of_check = |(round, check): &(u64, Check)| {
+            let crossing = |(link @ (from, to), time): ((NodeId, NodeId), Option<&Duration>)| Crossing {
+                suspects: self.suspects(from).chain(self.suspects(to)).unique().collect(),
+                fate: match time {
+                    Some(&time) if time <= 2 * best[&link] + LATENESS => Fate::Passed,
+                    Some(_) => Fate::Late,
+                    None => Fate::Lost,
+                },
+                period: round / PERIOD_ROUNDS,
+            };
+            links(check).zip(check.round_trips.iter().map(Some).chain([None])).map(crossing).collect()
         };
-        let of_check =
-            |check: &Check| links(check).zip(check.round_trips.iter().map(Some).chain([None])).map(crossing).collect();
-        self.checks.iter().map(|(_, check)| of_check(check)).collect()
+        self.checks.iter().map(of_check).collect()
     }
 
     fn suspects(&self, node: NodeId) -> impl Iterator<Item = Suspect> {
@@ -205,9 +212,8 @@ impl Checkup {
                 news.missed_in.get_or_insert(self.round);
             }
         }
-        for (place, _) in crossings.iter().enumerate().filter(|(_, crossing)| crossing.has_failed) {
-            let is_lost = place == round_trips.len();
-            self.doubt(path[place + 1], is_lost);
+        for (place, crossing) in crossings.iter().enumerate().filter(|(_, it)| it.fate != Fate::Passed) {
+            self.doubt(path[place + 1], crossing.fate == Fate::Lost);
             if !self.relays[path[place + 1].index()].news.is_down {
                 self.doubt(path[place], false);
             }
@@ -247,14 +253,17 @@ impl Checkup {
             Suspect::Node(node) if node.is_relay() => self.relays.len(),
             Suspect::Node(_) => 2,
         };
-        let find = |rounds: u64| {
+        // One machine that is late may only be waiting for a core, as all do now and then.
+        let is_several = |it: &Suspect| matches!(*it, Suspect::Group(group) if self.groups[group].relays.len() > 1);
+        let find = |(rounds, failure): (u64, Fate)| {
             let recent = self.checks.iter().zip(crossings).filter(|((round, _), _)| round + rounds > self.round);
-            culprits::find(
-                recent.flat_map(|(_, it)| it).filter(|it| !it.suspects.iter().any(is_explained)).collect(),
-                peers,
-            )
+            let open = recent.flat_map(|(_, it)| it).filter(|it| !it.suspects.iter().any(is_explained));
+            let culprits = culprits::find(open.collect(), failure, peers);
+            culprits.into_iter().filter(move |it| failure == Fate::Lost || is_several(it))
         };
-        let culprits: BTreeSet<Suspect> = [SHORT_ROUNDS, LONG_ROUNDS].into_iter().flat_map(find).collect();
+        // Losses are judged by themselves too, since on crowded cores half of all is late.
+        let trials = [(SHORT_ROUNDS, Fate::Lost), (LONG_ROUNDS, Fate::Lost), (LONG_ROUNDS, Fate::Late)];
+        let culprits: BTreeSet<Suspect> = trials.into_iter().flat_map(find).collect();
 
         // A failure counts against the ends of its link that explain it, and against both if neither does.
         let (mut failing, mut counts) = (BTreeSet::new(), BTreeMap::new());
@@ -264,7 +273,7 @@ impl Checkup {
             for (ends, crossing) in check.path.windows(2).zip(crossings) {
                 let has_culprit = ends.iter().any(|&end| is_culprit(end));
                 for &end in ends.iter().filter(|end| end.is_relay()) {
-                    let is_charged = crossing.has_failed && (is_culprit(end) || !has_culprit);
+                    let is_charged = crossing.fate != Fate::Passed && (is_culprit(end) || !has_culprit);
                     failing.extend((is_charged && has_culprit).then_some(end));
                     self.relays[end.index()].groups.iter().for_each(|&it| *visits.entry(it).or_default() |= is_charged);
                 }

@@ -15,7 +15,7 @@ pub enum State {
     #[default]
     Unknown,
     Up,
-    /// Far more is lost or late on its links than on others.
+    /// Far more is lost on its links than on others, or is late on those of its provider or region.
     Degraded,
     /// It does not answer. Its neighbours can bring that about.
     Down,

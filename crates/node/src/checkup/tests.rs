@@ -8,13 +8,6 @@ const FLOWING: f64 = 1000.0;
 /// A loss is reported only at its deadline.
 const LOSS_ROUNDS: u64 = 2;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Fate {
-    Passed,
-    Late,
-    Lost,
-}
-
 /// Layers of relays. Each has links to four of the next, and is at one of twelve providers.
 struct World {
     checkup: Checkup,
@@ -107,6 +100,16 @@ fn a_dark_provider_alone_is_down_within_thirty_rounds_and_not_once_it_is_back() 
 }
 
 #[test]
+fn crowded_cores_do_not_hide_it() {
+    let (mut world, dark) = (World::warm(48, FLOWING, 0), at_p7(1.0, Fate::Lost));
+    world.run(
+        30,
+        |link, luck| if luck < 0.5 && dark(link, luck) == Fate::Passed { Fate::Late } else { dark(link, luck) },
+    );
+    assert_eq!(world.worst(), ("p7", State::Down));
+}
+
+#[test]
 fn a_provider_that_loses_or_delays_a_fifth_ranks_first_within_a_minute() {
     for (relays, fate, seed) in itertools::iproduct!([48, 600], [Fate::Lost, Fate::Late], 0..5) {
         let mut world = World::warm(relays, FLOWING, seed);
@@ -121,6 +124,21 @@ fn failures_that_fall_on_all_alike_name_nobody() {
         let crowded =
             |_, luck| [Fate::Lost, Fate::Late, Fate::Late].get((luck * 20.0) as usize).map_or(Fate::Passed, |&it| it);
         assert_eq!(World::warm(relays, FLOWING, seed).run(600, crowded), BTreeSet::new(), "{relays} {seed}");
+    }
+}
+
+/// Checks crowd round whoever was late first, so that one has most of the failures of a busy spell.
+#[test]
+fn nor_do_busy_spells_or_one_machine_that_waits_for_a_core() {
+    for seed in 0..3 {
+        let mut world = World::warm(48, FLOWING, seed);
+        for slow in (0..10).map(NodeId::relay) {
+            let mut named = world.run(12, |_, luck| if luck < 0.3 { Fate::Late } else { Fate::Passed });
+            named.extend(world.run(50, |_, _| Fate::Passed));
+            named.extend(world.run(30, |link, _| if link.contains(&slow) { Fate::Late } else { Fate::Passed }));
+            named.extend(world.run(60, |_, _| Fate::Passed));
+            assert_eq!(named, BTreeSet::new(), "{seed} {slow}");
+        }
     }
 }
 

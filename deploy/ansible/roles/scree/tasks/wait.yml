@@ -1,4 +1,5 @@
-# Waits for the verdict of `scree status`, at the endpoint on the host `scree_asked`. That speaks for both ends.
+# Waits for the verdict of `scree status`, at the endpoint on the host `scree_asked`. That speaks for both ends, and for
+# all streams but `scree_unfinished`, if that is set.
 - name: Read that endpoint's config
   ansible.builtin.slurp: {src: "{{ scree_folders }}/{{ hostvars[scree_asked].scree_node.split('.')[0] }}/config.toml"}
   delegate_to: "{{ scree_asked }}"
@@ -22,7 +23,10 @@
     client_key: "{{ scree_operator ~ '.key' if has_tls else omit }}"
     use_proxy: false
   register: scree_status
-  until: scree_status.json.health | default('') == 'ok'
+  until: >-
+    scree_status.json.health | default('') == 'ok'
+    or scree_unfinished is defined and scree_status.json.main_health | default('') == 'ok'
+    and not scree_status.json.streams | dict2items | rejectattr('key', 'eq', scree_unfinished) | rejectattr('value.health', 'eq', 'ok') | list
   retries: "{{ scree_status_retries }}"
   delay: 2
   run_once: true

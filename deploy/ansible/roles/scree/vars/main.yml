@@ -9,6 +9,11 @@ scree_data: /var/lib/scree/{{ scree_instance }}
 scree_chosen_data: "{{ scree_data if scree_named_data == 'data' else [scree_folder, scree_named_data] | path_join }}"
 scree_named_data: "{{ lookup('file', scree_source ~ '/config.toml') | regex_findall(scree_data_pattern) | first }}"
 scree_data_pattern: '(?m)^ *data *= *["''](.+?)["'']'
+# The streams beside main in the offline CA's config, and all sections there of the one called `scree_stream`.
+scree_streams: "{{ lookup('file', scree_source ~ '/config.toml') | regex_findall(scree_stream_pattern) }}"
+scree_stream_pattern: '(?m)^ *\[endpoint\.streams\.([\w-]+)\]'
+scree_stream_section: "{{ (lookup('file', scree_source ~ '/config.toml') ~ '\n') | regex_findall(scree_section_pattern % scree_stream) | join }}"
+scree_section_pattern: '(?ms)^ *\[endpoint\.streams\.%s[\].].*?(?=^ *\[[a-z]|\Z)'
 scree_source: "{{ scree_mesh }}/{{ scree_node }}"
 scree_has_tls: "{{ (scree_pki ~ '/' ~ scree_instance ~ '.crt') is file }}"
 # Finds the host and the port of one setting.
