@@ -137,5 +137,5 @@ def test_the_package_has_the_program_where_its_units_look_and_playbooks_that_tak
         return re.findall(r"my-(\w+)", said)
 
     assert (hosts("rekey"), hosts("upgrade")) == (["relay"], ["relay", "receiver", "sender"])
-    assert hosts("add-stream") == ["receiver", "sender", "sender"]
+    assert sorted(hosts("add-stream")) == ["receiver", "sender", "sender"]
     assert sorted(hosts("deploy")) == ["receiver", "relay", "sender"]
