@@ -33,9 +33,9 @@ KEEP_BYTES = 2 << 30
 # Of an endpoint's admin port, from the first.
 ADMIN_OFFSET = 2
 # One relay host in so many may fail to start.
-ABSENT_ONE_IN = 50
+ABSENT_ONE_IN = 12
 # For the relays' hosts, and for the sender's, which starts after them. A run that lacks it must not hold the machines.
-HOSTS_WAIT_S, SENDER_WAIT_S = 90, 180
+HOSTS_WAIT_S, SENDER_WAIT_S = 120, 220
 # For the last few.
 STRAGGLER_WAIT_S = 10
 # The most that passes between the injector's call and the load.
@@ -84,7 +84,7 @@ class Machine:
             logs = [self.work / "log", *(self.work / "mesh" / end / "log" for end in ("sender", "receiver"))]
             bytes_max = LOG_TAIL_BYTES * (10 if self.args.index < FIRST_RELAYS else 1)
             self.record["log"] = "".join(log.read_text()[-bytes_max:] for log in logs if log.exists())
-            self.record |= sampler.end()
+            self.record |= sampler.end() | {"unsampled": dict(sampler.failures)}
             child.terminate()
             with contextlib.suppress(subprocess.TimeoutExpired):
                 child.wait(5)
@@ -161,7 +161,8 @@ class Machine:
         """For as long as the injector's call lasts."""
         args, record = self.args, self.record
         if args.index < LOAD:
-            sampler.take_endpoint(f"http://{self.name(args.index)}:{args.port + ADMIN_OFFSET}")
+            # Without TLS an endpoint answers only to its address.
+            sampler.take_endpoint(f"http://{socket.gethostbyname(self.name(args.index))}:{args.port + ADMIN_OFFSET}")
         peers = self.peers() if args.greet else []
         second, call_s = 0, 0
         ends_at = time.monotonic() + SENDER_WAIT_S + args.settle + args.linger
@@ -174,7 +175,8 @@ class Machine:
                     record["called_at"] = time.time() - CALL_S
                     sampler.take_processes(args.seconds + PRELUDE_S)
                 if call_s and "called_at" in record:
-                    ends_at = now + args.linger
+                    # A host that is cut off for a while stays for the rest of the load.
+                    ends_at = now + args.linger + max(0, record["called_at"] + args.seconds - time.time())
                 for peer in peers[second % GREETING_GAP_S :: GREETING_GAP_S]:
                     with contextlib.suppress(OSError):
                         bell.sendto(b".", (peer, args.port - 1))

@@ -29,6 +29,8 @@ class Sampler:
     def __init__(self, lab: int) -> None:
         self.lab = lab
         self.tables: dict[str, list[Record]] = {}
+        # The latest of each table.
+        self.failures: dict[str, str] = {}
         self.ended = threading.Event()
 
     def take(self, table: str, gap_s: float, sample: Callable[[], Record], rows_max: int = 600) -> None:
@@ -39,9 +41,11 @@ class Sampler:
             os.nice(10)
             while len(rows) < rows_max and not self.ended.is_set():
                 began = time.time()
-                with contextlib.suppress(OSError, ValueError):
+                try:
                     row = sample()
                     rows.append({"at": round(time.time(), 2)} | row)
+                except (OSError, ValueError) as failure:
+                    self.failures[table] = repr(failure)
                 self.ended.wait(began + gap_s - time.time())
 
         threading.Thread(target=keep_taking, daemon=True).start()

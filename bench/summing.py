@@ -39,6 +39,9 @@ def sum_up(tops: list[Path], pattern: str, tunnel: str | None, has_seconds: bool
             print("NOT FINISHED", *load.get("log", "").splitlines()[-100:], sep="\n    ")
         failed = [index for index, record in records.items() if record["status"] and index != LOAD]
         print(f"{len(records)} machines left a record, and {len(failed)} hosts failed: {failed[:20]}")
+        gaps = Counter(gap for record in records.values() for gap in record.get("unsampled", {}).items())
+        for (table, failure), count in gaps.most_common(WORST_LISTED):
+            print(f"on {count} machines a sample of {table} failed: {failure}")
         if "began_at" in load:
             run = Run(records, tunnel)
             parts = [run.phases(), run.relay_hosts(), run.worst_hosts(), run.ends()] + [run.seconds()] * has_seconds
