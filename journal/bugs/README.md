@@ -11,14 +11,14 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 
 | kind | bug | test | next |
 |---|---|---|---|
-| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py`, and `test_nor_does_a_pipeline` | no disk knows of the takeover; the libraries repeat instead, and `--exec` waits, but [a pipeline does not](../attacking-the-receivers-fixes.md) |
+| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover; the libraries repeat, and `scree read` [waits](../the-last-nine.md#a-takeover-that-a-restore-forgets) |
 | loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | `nor_does_it_without_one` | mended [within parity's reach](../local-parity.md), and by `scree scan` |
-| loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | `so_do_those_that_it_has_listed_before...` | the receiver has the rest; an exclusion cannot wait for a path |
-| wrong | [a send of kafkajs that sleeps through the probe is reordered](kafkajs-retry-reorders-records.md) | `test_a_send_that_sleeps_through_the_probe...` | a bound in time; only refusing kafkajs would be proof |
-| wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | `a_plain_producer_that_asks_anew...` | bookmarks close it |
-| wrong | [a line that a filter holds, or that a killed or stopped read leaves in its pipe, goes out of date](lines-go-stale-in-a-pipe.md) | `test_no_command_goes_stale_in_the_pipe_of_a_read_that_is_stopped` | the read takes back all others |
-| security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), and the answers are not signed |
-| security | [a fork of 0.4.0 stays if it was taken before the upgrade, and can pass by hand](fork-without-digests-revives-a-key.md) | `nor_does_one_whose_charter_overwrites...` | other forks are refused |
+| loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | **none** | only under a warning: [the status and the drain wait for it](../the-last-nine.md#evidence-that-has-not-crossed) |
+| wrong | [a send of kafkajs that sleeps through the probe is reordered](kafkajs-retry-reorders-records.md) | **none** | [only if it sleeps for over 30 s, or longer than its pauses show](../the-last-nine.md#kafkajs) |
+| wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | `nor_is_one_whose_message_was_lost_on_the_way` | [refused once the name is seen to be shared](../the-last-nine.md#plain-counts); bookmarks close it |
+| wrong | [a line that a filter holds goes out of date](lines-go-stale-in-a-pipe.md) | **none** | [a second process takes back all that is still in the pipe](../the-last-nine.md#lines-in-a-pipe) |
+| security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), which [signed answers would not lift](../the-last-nine.md#a-restored-endpoint) |
+| security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | **none** | [later ones are refused](../the-last-nine.md#forks-of-040) |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | stop | [a `main` that cannot open stops its site](a-main-that-cannot-open-stops-its-site.md) | `a_main_whose_folder_cannot_be_opened...` | the site's papers, status and twins all hang on `main` |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
