@@ -38,3 +38,5 @@ on the median host, against 935. In all five runs the waits follow the time that
 
 The injector now keeps time, and each host accounts for its cores. With the router that trusts delivered load, do 100 machines hold the rate with a p99 under 600 ms, and is the rig fit for 1,000?
 Which hosts are the slowest, and why? And what is gained if relays pass on floods only in their spare time? One machine has neither the tunnels nor the stolen time.
+
+Two runs saved 33,600 and 27,000 a second while the median host was 40% idle, so the sender mostly waits. For what? The simulator names its window, its pace and a single stripe. Are those the causes on real machines, and does lifting them hold the rate?
