@@ -109,6 +109,7 @@ impl MeshEndpoint {
             self.fallback.round_trip.handle_wait(TICK);
         }
         let (is_active, has_choice) = (self.is_active(), self.settings.flooding && self.has_choice_of_paths());
+        let is_chain = self.settings.flooding && self.is_chain();
         let Fallback { arbiter, rate_classes, confines, active_since, informed_as_of, round_trip, absence, .. } =
             &mut self.fallback;
         *active_since = if is_active { *active_since } else { now };
@@ -126,6 +127,7 @@ impl MeshEndpoint {
             flooded_bytes: self.flooding.source.flooded_bytes(),
             flooding_rtt: self.flooding.source.rtt_min(),
             has_choice,
+            is_chain,
             is_confined: confines.is_some(),
             has_far_end_returned: absence.poll_far_return(self.slide.forwarder.newest_beacon(self.far_end)),
             far_layer: match self.slide.forwarder.claim_of(now, self.far_end) {
@@ -310,6 +312,11 @@ impl MeshEndpoint {
     /// A mesh without a loop has one path, from which nobody can lead the scheduled mode away.
     fn has_choice_of_paths(&self) -> bool {
         self.topology().links.len() >= self.topology().node_count()
+    }
+
+    fn is_chain(&self) -> bool {
+        let is_in_row = |(node, links): (NodeId, Vec<_>)| links.len() <= 1 + usize::from(node.is_relay());
+        !self.has_choice_of_paths() && self.topology().nodes().zip(self.topology().neighbours()).all(is_in_row)
     }
 
     fn due_layer(&self) -> Layer {

@@ -10,7 +10,7 @@ use super::progress::{Monitor, Step};
 use super::turn::Turn;
 use super::widening::{Sweep, Width};
 use super::{Layer, Progress};
-use crate::scheduled::tuning::{BEHIND, RATE_SHARE_OWED, ROUTER_CREDIT, SCHEDULED_CREDIT, TRICKLE_RATE};
+use crate::scheduled::tuning::{BEHIND, RATE_MIN, RATE_SHARE_OWED, ROUTER_CREDIT, SCHEDULED_CREDIT, SILENT, TRICKLE_RATE};
 
 /// The fast router has the turn while the stream keeps up. While it is behind, the layers go round, and the first two are
 /// held to the rate of the third, which no gang can lower.
@@ -100,7 +100,7 @@ impl Arbiter {
         self.history.count(step, &self.turn);
         if let Some(handover) = self.judge(step, &progress) {
             let has_flooded = self.turn.layer == Layer::Flooding;
-            self.hand_over(handover);
+            self.hand_over(self.without_needless_turn(handover, &progress));
             if has_flooded
                 && step.is_behind
                 && progress.has_choice
@@ -150,6 +150,19 @@ impl Arbiter {
             };
         }
         policies.of(turn.layer).judge(Review { step, progress, turn, history })
+    }
+
+    /// In a chain the scheduled mode has no path to find and no line to spare, so flooding proves all that it would.
+    /// It is left for when the layer whose turn ends has failed.
+    fn without_needless_turn(&self, handover: Handover, progress: &Progress) -> Handover {
+        let is_delivering = self.turn.rate.get() >= RATE_MIN / 2.0 && progress.silence < SILENT;
+        match (handover, self.turn.layer) {
+            (Handover::To(Layer::Scheduled), layer) if progress.is_chain && is_delivering => match layer {
+                Layer::Flooding => Handover::StandIn { credit: ROUTER_CREDIT, debt: Duration::ZERO },
+                _ => Handover::To(Layer::Flooding),
+            },
+            (handover, _) => handover,
+        }
     }
 
     /// Whether the router has lost the turn although it did far better than the others have since.

@@ -35,6 +35,8 @@ pub struct Progress {
     pub flooded_bytes: u64,
     /// Flooding is on, and may find another path than the other layers do.
     pub has_choice: bool,
+    /// Flooding is on, and the mesh is one row of relays. It then sends on the only path, and on no other link.
+    pub is_chain: bool,
     /// The fallback modes keep to a part of the mesh.
     pub is_confined: bool,
     /// The one for which the far end has claimed the mesh.

@@ -38,6 +38,7 @@ pub struct Review<'a> {
     pub history: &'a mut History,
 }
 
+#[derive(Clone, Copy)]
 pub enum Handover {
     To(Layer),
     /// To the router, in the scheduled mode's place and on these terms. Flooding comes next.
