@@ -73,6 +73,16 @@ pub enum Input {
     /// Not given after [`Output::Close`], nor for a dial that failed.
     Disconnected(Connection),
     Frame(Connection, Bytes),
+    /// A dialled connection has just heard from its far end, but frames wait for its queue or for the repair of a loss.
+    /// So it is slow, and not silent. It is a hint, which no transport need give.
+    Busy(Connection),
+}
+
+impl Input {
+    pub fn connection(&self) -> Connection {
+        let (Input::Connected(it) | Input::Disconnected(it) | Input::Frame(it, _) | Input::Busy(it)) = self;
+        *it
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -717,6 +717,7 @@ impl Node {
             match self.next() {
                 Input::Frame(from, frame) => return (from, frame),
                 Input::Connected(other) | Input::Disconnected(other) => assert_ne!(Some(other), watched),
+                Input::Busy(_) => {}
             }
         }
     }
@@ -841,7 +842,9 @@ impl Machine for Puppet {
         assert!(now >= earlier && (now == earlier || self.inputs_in_turn == 0), "a turn has one time");
         self.inputs_in_turn += 1;
         self.most_inputs_in_a_turn = self.most_inputs_in_a_turn.max(self.inputs_in_turn);
-        self.inputs.send(input).ok();
+        if !matches!(input, Input::Busy(_)) {
+            self.inputs.send(input).ok();
+        }
     }
 
     fn handle_timeout(&mut self, _: Instant) {}

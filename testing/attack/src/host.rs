@@ -285,7 +285,7 @@ impl Host {
         match input {
             Input::Connected(connection) => _ = self.connected.insert(*connection),
             Input::Disconnected(connection) => _ = self.connected.remove(connection),
-            Input::Frame(..) => {}
+            Input::Frame(..) | Input::Busy(_) => {}
         }
     }
 

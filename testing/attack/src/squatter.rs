@@ -42,6 +42,7 @@ impl Machine for Squatter {
         match input {
             Input::Connected(to) => _ = self.targets.insert(to.peer, Some(0)),
             Input::Disconnected(to) => _ = self.targets.insert(to.peer, None),
+            Input::Busy(_) => {}
             Input::Frame(from, bytes) => {
                 if let Ok(Frame::Ping(number)) = Frame::decode(bytes) {
                     self.outputs.push_back(Output::Send(from, Frame::Pong(number).encode()));

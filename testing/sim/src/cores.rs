@@ -37,7 +37,7 @@ pub fn input_work(input: &Input) -> Duration {
     match input {
         Input::Connected(_) => HANDSHAKE_TIME,
         Input::Frame(_, frame) => frame_work(frame.len()),
-        Input::Disconnected(_) => FRAME_TIME,
+        Input::Disconnected(_) | Input::Busy(_) => FRAME_TIME,
     }
 }
 

@@ -10,7 +10,10 @@ use super::progress::{Monitor, Step};
 use super::turn::Turn;
 use super::widening::{Sweep, Width};
 use super::{Layer, Progress};
-use crate::scheduled::tuning::{BEHIND, RATE_MIN, RATE_SHARE_OWED, ROUTER_CREDIT, SCHEDULED_CREDIT, SILENT, TRICKLE_RATE};
+use crate::flood::tuning::WINDOW_BYTES_MAX;
+use crate::scheduled::tuning::{
+    BEHIND, RATE_MIN, RATE_SHARE_OWED, ROUTER_CREDIT, SCHEDULED_CREDIT, SILENT, TRICKLE_RATE,
+};
 
 /// The fast router has the turn while the stream keeps up. While it is behind, the layers go round, and the first two are
 /// held to the rate of the third, which no gang can lower.
@@ -152,16 +155,19 @@ impl Arbiter {
         policies.of(turn.layer).judge(Review { step, progress, turn, history })
     }
 
-    /// In a chain the scheduled mode has no path to find and no line to spare, so flooding proves all that it would.
-    /// It is left for when the layer whose turn ends has failed.
+    /// In a chain the scheduled mode has no path to find and no line to spare, so flooding proves all that it would,
+    /// unless its window is too small. It is left for when the layer whose turn ends has failed.
     fn without_needless_turn(&self, handover: Handover, progress: &Progress) -> Handover {
         let is_delivering = self.turn.rate.get() >= RATE_MIN / 2.0 && progress.silence < SILENT;
+        let flooding = self.history.lessons.flooding_rate.zip(progress.flooding_rtt);
+        let has_room = flooding.is_none_or(|(rate, rtt)| rate * rtt.as_secs_f64() < WINDOW_BYTES_MAX as f64 / 2.0);
         match (handover, self.turn.layer) {
-            (Handover::To(Layer::Scheduled), layer) if progress.is_chain && is_delivering => match layer {
-                Layer::Flooding => Handover::StandIn { credit: ROUTER_CREDIT, debt: Duration::ZERO },
-                _ => Handover::To(Layer::Flooding),
-            },
-            (handover, _) => handover,
+            _ if !(progress.is_chain && is_delivering && has_room) => handover,
+            (Handover::To(Layer::Scheduled), Layer::Flooding) => {
+                Handover::StandIn { credit: ROUTER_CREDIT, debt: Duration::ZERO }
+            }
+            (Handover::To(Layer::Scheduled), _) => Handover::To(Layer::Flooding),
+            _ => handover,
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 
-use super::link::Subject;
+use super::link::{Leeway, Subject};
 use super::transit::Transit;
 use super::{Rank, Slide, Upstream};
 use crate::Connection;
@@ -38,7 +38,6 @@ impl Slide {
         let patience = packet.forwarding_graph().map_or(FLOOD_LINGER, |forwarding_graph| {
             forwarding_graph.granted(node, upstream.map_or(Duration::MAX, |upstream| upstream.patience))
         });
-        self.is_bulk = packet.forwarding_graph().map_or(self.is_bulk, |forwarding_graph| forwarding_graph.is_bulk);
         let key = node.is_relay().then(|| self.report_key(packet.signer()).clone());
         let mut transit = Transit::new(now, node, &packet, key, now + patience);
         transit.upstreams.extend(upstream.map(|upstream| (upstream.call, now)));
@@ -127,8 +126,8 @@ impl Slide {
         let next_hops =
             forwarding_graph.next_hops_from(self.node()).filter(|next_hop| self.charter.is_neighbour(next_hop.to));
         let next_hops = next_hops.copied().collect_vec();
-        (self.links.leeway.slack, self.links.leeway.path_rtt) =
-            (forwarding_graph.slack.into(), forwarding_graph.rtt.into());
+        let ForwardingGraph { slack, rtt, is_bulk, .. } = *forwarding_graph;
+        self.links.leeway = Leeway { slack: slack.into(), path_rtt: rtt.into(), is_bulk, ..self.links.leeway };
         for next_hop in &next_hops {
             self.links.entry(next_hop.to).rtt_guess = Some(next_hop.allowance.into());
             self.links.keep(now, Connection::dialled(next_hop.to));

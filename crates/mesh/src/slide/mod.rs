@@ -49,8 +49,6 @@ pub struct Slide {
     /// Beyond this a packet stays at its stalled next hop. The origin's router then sends its data again, at the line's
     /// pace.
     pub repeated_bytes_max: usize,
-    /// From the latest forwarding graph.
-    is_bulk: bool,
     /// Oldest first.
     buffer: VecDeque<Held>,
     transits: Transits,
@@ -105,7 +103,6 @@ impl Slide {
             signed_bytes: 0,
             repeated_bytes: 0,
             repeated_bytes_max: usize::MAX,
-            is_bulk: false,
             buffer: VecDeque::new(),
             transits: Transits::default(),
             foreseen: Seen::default(),
@@ -184,8 +181,7 @@ impl Slide {
 
     /// See [`Machine::handle_late_input`](crate::Machine::handle_late_input).
     pub fn handle_late_input(&mut self, now: Instant, came_at: Instant, input: Input) -> Option<Arrival> {
-        let (Input::Connected(from) | Input::Disconnected(from) | Input::Frame(from, _)) = input;
-        if !self.charter.is_neighbour(from.peer) {
+        if !self.charter.is_neighbour(input.connection().peer) {
             return None;
         }
         let Some(switch) = &mut self.switch else { return self.handle_link_input(now, came_at, input) };
@@ -271,9 +267,12 @@ impl Slide {
     }
 
     fn handle_link_input(&mut self, now: Instant, came_at: Instant, input: Input) -> Option<Arrival> {
-        let (Input::Connected(from) | Input::Disconnected(from) | Input::Frame(from, _)) = input;
+        let from = input.connection();
         let Input::Frame(_, bytes) = input else {
-            self.handle_connection(now, from, matches!(input, Input::Connected(_)));
+            match input {
+                Input::Busy(_) => self.links.entry(from.peer).busy_at = came_at,
+                _ => self.handle_connection(now, from, matches!(input, Input::Connected(_))),
+            }
             return None;
         };
         let (allowance, pings) = (self.links.allowance(from)?, bytes.len().div_ceil(CHATTER_BYTES));
@@ -314,7 +313,8 @@ impl Slide {
                 self.flooder.handle_connection(now, *connection, false);
             }
             Output::Send(to, transmit) => {
-                transmit.is_bulk = self.is_bulk && to.side == Side::Dialled || self.forwarder.is_exclusive(now)
+                transmit.is_bulk =
+                    self.links.leeway.is_bulk && to.side == Side::Dialled || self.forwarder.is_exclusive(now)
             }
             Output::Dial(_) | Output::Keep(_) => {}
         }

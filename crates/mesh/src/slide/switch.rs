@@ -118,6 +118,7 @@ impl Switch {
             Input::Connected(connection) => self.handle_connected(now, connection),
             Input::Disconnected(connection) => self.forget(connection),
             Input::Frame(from, bytes) => self.handle_frame(now, from, bytes),
+            Input::Busy(to) => self.inputs.extend(self.is_leader(to.peer).then(|| Input::Busy(above(to)))),
         }
     }
 

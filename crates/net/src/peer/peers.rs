@@ -323,6 +323,10 @@ impl Peers {
         self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(connection, frame)));
     }
 
+    pub(crate) fn handle_busy(&mut self, socket: Socket) {
+        self.inputs.extend(self.connection(socket).filter(|it| it.side == Side::Dialled).map(Input::Busy));
+    }
+
     /// For a socket that its transport has closed.
     pub(crate) fn forget(&mut self, socket: Socket) {
         self.unwanted.retain(|&unwanted| unwanted != socket);

@@ -24,6 +24,7 @@ struct Record {
     oncoming: Oncoming,
     /// Beyond the highest of the far end's packets.
     next_number: u64,
+    is_heard: bool,
     overtakings: Overtakings,
     /// When the latest packet that has been acknowledged was sent.
     latest_sent: Option<Instant>,
@@ -87,10 +88,16 @@ impl Recorder {
 
     /// For each packet of the far end that is authentic, after the handshake.
     pub fn note_arrival(&self, number: u64) {
-        let Record { oncoming, next_number, .. } = &mut *self.lock();
+        let Record { oncoming, next_number, is_heard, .. } = &mut *self.lock();
+        *is_heard = true;
         let sent = (number + 1).saturating_sub(*next_number);
         *oncoming = Oncoming { sent: oncoming.sent + sent, arrived: oncoming.arrived + 1 };
         *next_number += sent;
+    }
+
+    /// Whether there has been one since the last call.
+    pub fn poll_heard(&self) -> bool {
+        std::mem::take(&mut self.lock().is_heard)
     }
 
     /// Since `forget_oncoming`.

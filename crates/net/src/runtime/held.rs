@@ -19,6 +19,7 @@ impl Held {
         match input {
             Input::Connected(connection) => drop(self.0.insert(connection, (vec![input], 0))),
             Input::Disconnected(connection) => drop(self.0.remove(&connection)),
+            Input::Busy(_) => {}
             Input::Frame(connection, ref frame) => {
                 let (inputs, bytes) = self.0.get_mut(&connection)?;
                 *bytes += frame.len() + FRAME_OVERHEAD_BYTES;

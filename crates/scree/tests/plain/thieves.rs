@@ -105,7 +105,7 @@ impl Machine for Thief {
                 Ok(flood @ Frame::Flood { .. }) => self.outputs.push_back(Output::Send(from, flood.encode())),
                 _ => {}
             },
-            Input::Disconnected(_) => {}
+            Input::Disconnected(_) | Input::Busy(_) => {}
         }
     }
 

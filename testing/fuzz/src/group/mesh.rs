@@ -171,7 +171,7 @@ impl Mesh {
         let now = self.clock.now;
         let due = self.agenda.extract_if(..=(now, u32::MAX), |_, (to, ..)| !self.paused.contains(to));
         for (_, (node, number, input)) in Vec::from_iter(due) {
-            let (Input::Connected(on) | Input::Disconnected(on) | Input::Frame(on, _)) = input;
+            let on = input.connection();
             if self.open.get(&(node, on)) == Some(&number) {
                 if let Input::Disconnected(_) = input {
                     self.open.remove(&(node, on));

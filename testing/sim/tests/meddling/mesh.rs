@@ -148,7 +148,7 @@ impl Mesh {
         let now = self.now;
         while let Some(due) = self.agenda.first_entry().filter(|due| due.key().0 <= now) {
             let (node, number, input) = due.remove();
-            let (Input::Connected(on) | Input::Disconnected(on) | Input::Frame(on, _)) = input;
+            let on = input.connection();
             if self.open.get(&(node, on)).is_some_and(|&(open, _)| open == number) {
                 matches!(input, Input::Disconnected(_)).then(|| self.open.remove(&(node, on)));
                 self.machine(node).handle_input(now, input);

@@ -75,6 +75,21 @@ fn layers_that_deliver_nothing_leave_flooding_ever_more_of_the_time() {
     assert_eq!(lengths(&turns, Flooding), [10, 20, 40, 80, 80, 80]);
 }
 
+#[test]
+fn in_a_chain_the_scheduled_mode_has_turns_only_once_another_layer_has_failed() {
+    let in_chain = |rates: [u64; 3]| {
+        turns_by(1000, |turns, _, progress| {
+            progress.is_chain = true;
+            deliver(progress, rates[turns.layer() as usize]);
+        })
+    };
+    for rates in [[300_000, 0, 200_000], [200_000, 0, 300_000]] {
+        let turns = in_chain(rates);
+        assert!(lengths(&turns, Scheduled).is_empty() && longest_wait_s(&turns) <= 153, "{turns:?}");
+    }
+    assert_eq!(in_chain([0, 300_000, 0])[..2], [(Fast, 10), (Scheduled, 60)]);
+}
+
 /// The rates, and what is offered, are forty times these. That is the full stream.
 fn full_turns(seconds: u64, rates: [u64; 3]) -> Vec<(Layer, u64)> {
     turns_by(seconds, |turns, _, progress| {
