@@ -47,6 +47,8 @@ impl Summary {
         match (self.reasons(|it| it.health == Health::Critical), self.reasons(|it| SLOWING.contains(&&*it.reason))) {
             (Some(reasons), _) => bad(format!("No: {reasons}.")),
             (None, Some(reasons)) => good(format!("Yes, with longer waits: {reasons}.")),
+            // Only the leading sender knows whether it refuses messages.
+            (None, None) if self.mesh.is_none() => good("Yes, as far as this status shows.".to_owned()),
             (None, None) => good("Yes.".to_owned()),
         }
     }
