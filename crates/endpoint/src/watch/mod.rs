@@ -47,7 +47,7 @@ use tonic_health::pb::health_server::HealthServer;
 
 pub use self::answers::Answers;
 use self::findings::{Ages, Facts};
-pub use self::findings::{Finding, Health, critical, warning};
+pub use self::findings::{Finding, Health, UNCOPIED_EVIDENCE, critical, warning};
 pub use self::group::Group;
 pub use self::metrics::Families;
 use self::probe::Probe;
@@ -250,7 +250,7 @@ impl<R: Role> Watch<R> {
     /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
     fn status_by(&self, roll: &Roll) -> Status {
         let (mut report, window) = self.read_stream();
-        let group = self.group_report().map(|report| Group::new(self.node, report, roll));
+        let group = self.group_report().map(|report| Group::new(self.node, report, roll, window.is_none()));
         let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let intake_closed = self.driver.inspect(|role, _| self.papers.intake.is_closed(&role.leadership().seated));
         let readers = self.reader_lags(&report);
@@ -270,6 +270,7 @@ impl<R: Role> Watch<R> {
             ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
+            has_uncopied_evidence: window.is_some() && self.further_stream.is_none() && !self.exclusions.is_copied(),
             disk_free_bytes: probe.free_bytes,
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
@@ -311,6 +312,10 @@ impl<R: Role> Watch<R> {
             main_health: None,
         };
         Status { summary, report }
+    }
+
+    pub fn is_of_main(&self) -> bool {
+        self.further_stream.is_none()
     }
 
     pub fn survey(&self) -> Option<Arc<Survey>> {
