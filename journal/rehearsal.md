@@ -20,7 +20,8 @@ the attacks gave 73 to 193 ms. It plays the mesh layer alone, with lone ends, an
 on each of up to ten machines, and is now `add-stream.yml`.
 
 Both were run from the package on one machine, in namespaces, with a stand-in for `systemctl` and without the task that installs the package: with lone ends, with a stream
-in a folder of its own, and with groups of three. Every stream then carried a message, and a second run changed nothing. `tests/rehearse` was not run, and no test in the
+in a folder of its own, and with groups of three. Every stream then carried a message, and with lone ends a second run changed nothing.
+The first gate between restarts went by `main_health`, and stuck in a group whose members differed in their streams. It now goes by the findings. `tests/rehearse` was not run, and no test in the
 repository plays these tasks.
 
 ## The package

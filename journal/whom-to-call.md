@@ -51,8 +51,8 @@ Real processes on two cores that other work kept full, one run each. Losses were
 In the model, a round takes 1.2 ms of CPU for 600 relays and 7 ms for 200,000, or 5 and 11 ms with a third of the relays losing. It runs off the mesh loop, and in both
 a dark twelfth is down after 10 rounds. No real mesh of that size was tried.
 
-**Not measured:** the bytes. From the frames' sizes a check takes about 1.5 KB of the sender's line, which is 0.08 GB a day when idle, and more where it has to dial. Nor was
-their effect on the main job's p99.
+Over three relays, a check's offer, confirmation and report are 616 bytes of frames on the sender's line. With custody, a ping and the transport's own packets that is put at
+1.5 KB, or 0.08 GB a day when idle, and more where it has to dial. **Not measured:** the bytes on a real line, and the effect on the main job's p99.
 
 **What stands in the way.** No check leaves during a fallback mode, because relays may then refuse all else, so states stand still in a long one. Checks are empty, so a gang that
 serves small packets looks up. Only the stream's own losses, as `suspected`, show it.

@@ -1,5 +1,6 @@
 //! Corrupt relays that are scripted frame by frame.
 
+mod checks;
 mod growth;
 mod margin;
 mod mesh;

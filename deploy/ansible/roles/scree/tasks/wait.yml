@@ -23,14 +23,11 @@
     client_key: "{{ scree_operator ~ '.key' if has_tls else omit }}"
     use_proxy: false
   register: scree_status
-  # A site with main alone gives no health for it, and finds that the streams differ once another has the new one.
   until: >-
     scree_status.json.health | default('') == 'ok'
     or scree_unfinished is defined and scree_status.json.findings is defined
-    and (scree_status.json.main_health | default('') == 'ok'
-    or not scree_status.json.findings | rejectattr('reason', 'eq', 'streams_differ') | list)
-    and not scree_status.json.streams | default({}) | dict2items
-    | rejectattr('key', 'eq', scree_unfinished) | rejectattr('value.health', 'eq', 'ok') | list
+    and not scree_status.json.findings | rejectattr('reason', 'eq', 'streams_differ')
+    | rejectattr('words', 'match', 'In the stream ' ~ scree_unfinished ~ ':') | list
   retries: "{{ scree_status_retries }}"
   delay: 2
   run_once: true
