@@ -151,6 +151,7 @@ impl Forwarder {
 
     /// Passes a newer beacon on to every neighbour, and answers an older one with the newest. During a rotation only a check
     /// tells which key's it is to be compared with, so one that may be old is dropped unless `may_check` allows for that.
+    /// Returns the neighbours to [dial](Forwarder::dial) for it.
     pub fn handle_beacon(
         &mut self,
         now: Instant,
@@ -158,14 +159,16 @@ impl Forwarder {
         from: Option<Connection>,
         beacon: Signed<Beacon>,
         may_check: impl FnOnce() -> bool,
-    ) -> Result<(), Misbehavior> {
+    ) -> Result<Vec<NodeId>, Misbehavior> {
         let (origin, rank) = (beacon.unverified().origin, beacon.unverified().rank());
         let checked = || verify_endpoint(charter, origin, beacon.clone()).ok_or(Misbehavior::ForgedBeacon);
         // Most beacons are repeats, and need no check.
         let key = match charter.accepted_keys(origin).exactly_one() {
             Ok(keys) => keys.signing,
-            Err(_) if self.clocks.iter().any(|clock| *clock.newest().signed() == beacon) => return Ok(()),
-            Err(_) if self.newest_beacon(origin.end()).map(Beacon::rank) >= Some(rank) && !may_check() => return Ok(()),
+            Err(_) if self.clocks.iter().any(|clock| *clock.newest().signed() == beacon) => return Ok(Vec::new()),
+            Err(_) if self.newest_beacon(origin.end()).map(Beacon::rank) >= Some(rank) && !may_check() => {
+                return Ok(Vec::new());
+            }
             Err(_) => *checked()?.signer(),
         };
         let name = ClockName::new(charter, origin, &key);
@@ -173,13 +176,14 @@ impl Forwarder {
             if let Some(from) = from.filter(|_| newest.rank() > rank) {
                 self.next_hops.send_now(from, Frame::Beacon(newest.signed().clone()).encode());
             }
-            return Ok(());
+            return Ok(Vec::new());
         }
         match self.clocks.iter_mut().find(|clock| clock.name(charter) == name) {
             Some(clock) => clock.advance(now, checked()?),
             None => self.clocks.push(Clock::new(now, checked()?)),
         }
         let (is_confined, frame) = (beacon.unverified().is_confined(), Frame::Beacon(beacon).encode());
+        let mut unreached = Vec::new();
         // An endpoint passes on the far end's too, so that it is told if that one is a replay.
         for &peer in charter.links().iter().filter(|_| charter.node.end() != origin.end() || from.is_none()) {
             if self.next_hops.is_open(Connection::dialled(peer)) {
@@ -188,10 +192,14 @@ impl Forwarder {
                 let call = self.next_hops.newest_call(peer).filter(|&call| Some(call) != from);
                 call.into_iter().for_each(|call| self.next_hops.send_now(call, frame.clone()));
             } else if charter.links().len() <= BEACON_DIALS_MAX {
-                self.next_hops.dial_if_closed(now, Way::On(peer));
+                unreached.push(peer);
             }
         }
-        Ok(())
+        Ok(unreached)
+    }
+
+    pub fn dial(&mut self, now: Instant, peer: NodeId) {
+        self.next_hops.dial_if_closed(now, Way::On(peer));
     }
 
     /// The checks that come before the packet's signature.

@@ -7,7 +7,7 @@ use scree_base::{Instant, NodeId};
 
 use super::link::Subject;
 use super::transit::Transit;
-use super::{Rank, Slide, Upstream};
+use super::{Errand, Rank, Slide, Upstream};
 use crate::Connection;
 use crate::account::Discard;
 use crate::limits::{
@@ -227,7 +227,10 @@ impl Slide {
         let Some(downstream) =
             transit.downstreams.iter_mut().find(|downstream| downstream.peer == peer && link.is_connected)
         else {
-            return self.links.poke(now, peer, Duration::MAX);
+            return match packet.forwarding_graph() {
+                Some(_) => self.links.poke(now, peer, Duration::MAX),
+                None => self.dial_in_spare_time(now, peer, Errand::Flood),
+            };
         };
         (downstream.since, downstream.is_sent) = (now, true);
         let Some(next_hop) =

@@ -9,6 +9,7 @@ mod links;
 mod receiving;
 mod replay;
 mod reporting;
+mod spare_dials;
 mod switch;
 mod timed;
 mod transit;
@@ -23,6 +24,7 @@ pub use links::{Links, Rank};
 pub use replay::Seen;
 pub use reporting::Returned;
 use scree_base::{Charter, Incarnation, Instant, NodeId, PublicKeys, SecretKey, Signed, Verified};
+use spare_dials::{Errand, SpareDials};
 use switch::{LONE_TERM, Switch};
 use transit::Transits;
 
@@ -58,6 +60,7 @@ pub struct Slide {
     foreseen: Seen,
     known_signatures: KnownSignatures,
     owed: Owed,
+    spare_dials: SpareDials,
     /// By downstream node.
     awaited: BTreeMap<NodeId, Awaited>,
     /// By the other side's exchange key.
@@ -111,6 +114,7 @@ impl Slide {
             foreseen: Seen::default(),
             known_signatures: KnownSignatures::default(),
             owed: Owed::default(),
+            spare_dials: SpareDials::default(),
             awaited: BTreeMap::new(),
             report_keys: BTreeMap::new(),
             returned: VecDeque::new(),
@@ -202,6 +206,7 @@ impl Slide {
         while let Some(packet) = self.transits.poll_due(now) {
             self.handle_deadline(now, packet);
         }
+        self.spare_dials.handle_timeout(now).into_iter().for_each(|(peer, errand)| self.dial(now, peer, errand));
         let mut custodian = Custodian { charter: &self.charter, ledger: &mut self.ledger };
         self.forwarder.handle_timeout(now, &mut custodian);
         self.flooder.handle_timeout(now, &self.charter, |peer| self.forwarder.is_moving(now, peer));
@@ -243,6 +248,7 @@ impl Slide {
             self.transits.poll_timeout(),
             self.links.poll_timeout(),
             self.owed.poll_timeout(),
+            self.spare_dials.poll_timeout(),
             self.forwarder.poll_timeout(),
             self.flooder.poll_timeout(),
             self.switch.as_ref().and_then(Switch::poll_timeout),
@@ -255,6 +261,22 @@ impl Slide {
     /// As routes name it.
     fn node(&self) -> NodeId {
         self.charter.node.end()
+    }
+
+    /// The links of the ends are few, and every path needs them.
+    fn dial_in_spare_time(&mut self, now: Instant, peer: NodeId, errand: Errand) {
+        match self.node().is_relay() && peer.is_relay() {
+            true => self.spare_dials.wish(now, peer, errand),
+            false => self.dial(now, peer, errand),
+        }
+    }
+
+    fn dial(&mut self, now: Instant, peer: NodeId, errand: Errand) {
+        match errand {
+            _ if !self.charter.is_neighbour(peer) => {}
+            Errand::Flood => self.links.poke(now, peer, Duration::MAX),
+            Errand::Beacon => self.forwarder.dial(now, peer),
+        }
     }
 
     fn drain_switch(&mut self, now: Instant) {
