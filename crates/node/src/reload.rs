@@ -24,6 +24,8 @@ const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);
 /// For a change that could not be stored or applied.
 const RETRY_GAP: Duration = Duration::from_secs(10);
 const NAMES_LOGGED_MAX: usize = 8;
+/// It leaves this thread a tenth of a busy core.
+const RELAY_NICENESS: i32 = 10;
 const REFUSES_LOG: &str = "refuses the membership log that the mesh has";
 const CANNOT_APPLY: &str = "cannot take up a published change";
 
@@ -68,7 +70,12 @@ pub fn start(
     };
     input::refuse_pipes();
     reloader.settle();
-    thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called))?;
+    let is_relay = config.node.is_relay();
+    thread::Builder::new().name("reload".into()).spawn(move || {
+        // A roll call or a change reaches all relays at once. Where they share cores, the stream comes first.
+        is_relay.then(|| rustix::process::nice(RELAY_NICENESS).ok());
+        reloader.run(courier, called)
+    })?;
     Ok(handle)
 }
 

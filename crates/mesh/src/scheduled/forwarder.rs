@@ -17,7 +17,7 @@ use crate::wire::{
     Answer, Beacon, Delivery, Frame, Header, Mac, Micros, Misbehavior, Mode, PacketId, ReportKey, Timetable,
     VerifiedPacket, verify_endpoint,
 };
-use crate::{Connection, Output};
+use crate::{Connection, Output, Side};
 
 #[derive(Debug, Default)]
 pub struct Forwarder {
@@ -151,7 +151,8 @@ impl Forwarder {
 
     /// Passes a newer beacon on to every neighbour, and answers an older one with the newest. During a rotation only a check
     /// tells which key's it is to be compared with, so one that may be old is dropped unless `may_check` allows for that.
-    /// Returns the neighbours to [dial](Forwarder::dial) for it.
+    ///
+    /// Returns the neighbours for [`Forwarder::pass_beacons`]: those to dial, and at a relay all if no turn goes by its time.
     pub fn handle_beacon(
         &mut self,
         now: Instant,
@@ -182,24 +183,34 @@ impl Forwarder {
             Some(clock) => clock.advance(now, checked()?),
             None => self.clocks.push(Clock::new(now, checked()?)),
         }
-        let (is_confined, frame) = (beacon.unverified().is_confined(), Frame::Beacon(beacon).encode());
-        let mut unreached = Vec::new();
+        let (&Beacon { mode, .. }, is_confined) = (beacon.unverified(), beacon.unverified().is_confined());
+        let is_timed = mode != Mode::Returned && (mode != Mode::Open || self.is_exclusive(now));
+        let (frame, mut untold) = (Frame::Beacon(beacon).encode(), Vec::new());
         // An endpoint passes on the far end's too, so that it is told if that one is a replay.
         for &peer in charter.links().iter().filter(|_| charter.node.end() != origin.end() || from.is_none()) {
-            if self.next_hops.is_open(Connection::dialled(peer)) {
-                self.next_hops.send_now(Connection::dialled(peer), frame.clone());
-            } else if is_confined {
-                let call = self.next_hops.newest_call(peer).filter(|&call| Some(call) != from);
-                call.into_iter().for_each(|call| self.next_hops.send_now(call, frame.clone()));
-            } else if charter.links().len() <= BEACON_DIALS_MAX {
-                unreached.push(peer);
+            match self.way_of_beacon(peer, is_confined) {
+                Some(to) if Some(to) == from && to.side != Side::Dialled => {}
+                Some(to) if is_timed || !charter.node.is_relay() => self.next_hops.send_now(to, frame.clone()),
+                None if is_confined || charter.links().len() > BEACON_DIALS_MAX => {}
+                _ => untold.push(peer),
             }
         }
-        Ok(unreached)
+        Ok(untold)
     }
 
-    pub fn dial(&mut self, now: Instant, peer: NodeId) {
-        self.next_hops.dial_if_closed(now, Way::On(peer));
+    pub fn pass_beacons(&mut self, now: Instant, charter: &Charter, peer: NodeId) {
+        for beacon in self.clocks.iter().filter(|clock| clock.is_fresh(now)).map(Clock::newest) {
+            match self.way_of_beacon(peer, beacon.is_confined()) {
+                Some(to) => self.next_hops.send_now(to, Frame::Beacon(beacon.signed().clone()).encode()),
+                None if beacon.is_confined() || charter.links().len() > BEACON_DIALS_MAX => {}
+                None => self.next_hops.dial_if_closed(now, Way::On(peer)),
+            }
+        }
+    }
+
+    fn way_of_beacon(&self, peer: NodeId, is_confined: bool) -> Option<Connection> {
+        let dialled = Some(Connection::dialled(peer)).filter(|&dialled| self.next_hops.is_open(dialled));
+        dialled.or(self.next_hops.newest_call(peer).filter(|_| is_confined))
     }
 
     /// The checks that come before the packet's signature.

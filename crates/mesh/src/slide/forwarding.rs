@@ -7,7 +7,7 @@ use scree_base::{Instant, NodeId};
 
 use super::link::Subject;
 use super::transit::Transit;
-use super::{Errand, Rank, Slide, Upstream};
+use super::{Chore, Rank, Slide, Upstream};
 use crate::Connection;
 use crate::account::Discard;
 use crate::limits::{
@@ -222,16 +222,17 @@ impl Slide {
 
     /// If the link has no connection, this is called again when it gets one.
     fn send_on(&mut self, now: Instant, id: PacketId, peer: NodeId) {
+        // A neighbour takes no packet until it has heard that the other layers' turn is over.
+        if self.chores.take(peer, Chore::Beacons) {
+            self.do_chore(now, peer, Chore::Beacons);
+        }
         let node = self.node();
         let Some((index, transit)) = self.find(id).zip(self.transits.get_mut(id)) else { return };
         let (link, packet) = (self.links.entry(peer), &self.buffer[index].packet);
         let Some(downstream) =
             transit.downstreams.iter_mut().find(|downstream| downstream.peer == peer && link.is_connected)
         else {
-            return match packet.forwarding_graph() {
-                Some(_) => self.links.poke(now, peer, Duration::MAX),
-                None => self.dial_in_spare_time(now, peer, Errand::Flood),
-            };
+            return self.links.poke(now, peer, Duration::MAX);
         };
         (downstream.since, downstream.is_sent) = (now, true);
         let Some(next_hop) =
@@ -269,10 +270,19 @@ impl Slide {
         let is_ready = |peer: &NodeId| !peer.is_relay() || self.links.get(*peer).is_some_and(|link| link.is_known());
         let (ready, others): (Vec<_>, Vec<_>) = peers.into_iter().partition(is_ready);
         let dials = if node.is_relay() { flood.dials.into() } else { FLOOD_LINKS_MAX };
-        for peer in ready.into_iter().take(FLOOD_LINKS_MAX).chain(others.into_iter().take(dials)) {
-            self.transits.get_mut(packet).into_iter().for_each(|transit| transit.add_downstream(now, peer));
-            self.send_on(now, packet, peer);
+        let peers = ready.into_iter().take(FLOOD_LINKS_MAX).chain(others.into_iter().take(dials)).collect_vec();
+        if let Some(transit) = self.transits.get_mut(packet) {
+            peers.iter().for_each(|&peer| transit.add_downstream(now, peer));
         }
+        self.tell_all(now, peers, Chore::Floods);
+    }
+
+    /// Those that this neighbour has yet to get.
+    pub(super) fn pass_floods(&mut self, now: Instant, peer: NodeId) {
+        let is_due = |it: &Transit| it.is_flood() && it.downstreams.iter().any(|it| it.peer == peer && !it.is_sent);
+        let due =
+            self.buffer.iter().map(|held| held.packet.id()).filter(|&id| self.transits.get(id).is_some_and(is_due));
+        due.collect_vec().into_iter().for_each(|packet| self.send_on(now, packet, peer));
     }
 
     pub(super) fn find(&self, packet: PacketId) -> Option<usize> {

@@ -59,6 +59,10 @@ impl Links {
         self.links.get(&peer)
     }
 
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        self.get(peer).is_some_and(|link| link.is_connected)
+    }
+
     pub fn is_up(&self, now: Instant, peer: NodeId) -> bool {
         self.get(peer).is_some_and(|link| link.is_connected && !link.is_down(now))
     }

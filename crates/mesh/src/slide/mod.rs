@@ -1,5 +1,6 @@
 //! What relays and endpoints have in common: links, a bounded buffer, signed custody, and handing packets downhill.
 
+mod chores;
 mod custody;
 mod flooding;
 mod foresight;
@@ -9,7 +10,6 @@ mod links;
 mod receiving;
 mod replay;
 mod reporting;
-mod spare_dials;
 mod switch;
 mod timed;
 mod transit;
@@ -17,6 +17,7 @@ mod transit;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use chores::{Chore, Chores, PROMPT_LINKS};
 use custody::{Awaited, Owed};
 use forwarding::Held;
 use link::Subject;
@@ -24,7 +25,6 @@ pub use links::{Links, Rank};
 pub use replay::Seen;
 pub use reporting::Returned;
 use scree_base::{Charter, Incarnation, Instant, NodeId, PublicKeys, SecretKey, Signed, Verified};
-use spare_dials::{Errand, SpareDials};
 use switch::{LONE_TERM, Switch};
 use transit::Transits;
 
@@ -60,7 +60,7 @@ pub struct Slide {
     foreseen: Seen,
     known_signatures: KnownSignatures,
     owed: Owed,
-    spare_dials: SpareDials,
+    chores: Chores,
     /// By downstream node.
     awaited: BTreeMap<NodeId, Awaited>,
     /// By the other side's exchange key.
@@ -114,7 +114,7 @@ impl Slide {
             foreseen: Seen::default(),
             known_signatures: KnownSignatures::default(),
             owed: Owed::default(),
-            spare_dials: SpareDials::default(),
+            chores: Chores::default(),
             awaited: BTreeMap::new(),
             report_keys: BTreeMap::new(),
             returned: VecDeque::new(),
@@ -206,7 +206,9 @@ impl Slide {
         while let Some(packet) = self.transits.poll_due(now) {
             self.handle_deadline(now, packet);
         }
-        self.spare_dials.handle_timeout(now).into_iter().for_each(|(peer, errand)| self.dial(now, peer, errand));
+        for (peer, chore) in self.chores.handle_timeout(now, |peer| self.links.is_connected(peer)) {
+            self.do_chore(now, peer, chore);
+        }
         let mut custodian = Custodian { charter: &self.charter, ledger: &mut self.ledger };
         self.forwarder.handle_timeout(now, &mut custodian);
         self.flooder.handle_timeout(now, &self.charter, |peer| self.forwarder.is_moving(now, peer));
@@ -248,7 +250,7 @@ impl Slide {
             self.transits.poll_timeout(),
             self.links.poll_timeout(),
             self.owed.poll_timeout(),
-            self.spare_dials.poll_timeout(),
+            self.chores.poll_timeout(),
             self.forwarder.poll_timeout(),
             self.flooder.poll_timeout(),
             self.switch.as_ref().and_then(Switch::poll_timeout),
@@ -263,19 +265,23 @@ impl Slide {
         self.charter.node.end()
     }
 
-    /// The links of the ends are few, and every path needs them.
-    fn dial_in_spare_time(&mut self, now: Instant, peer: NodeId, errand: Errand) {
-        match self.node().is_relay() && peer.is_relay() {
-            true => self.spare_dials.wish(now, peer, errand),
-            false => self.dial(now, peer, errand),
+    /// `peers` come in a random order. The links of the ends are few, and every path needs them.
+    fn tell_all(&mut self, now: Instant, peers: impl IntoIterator<Item = NodeId>, chore: Chore) {
+        let mut prompt = 0..PROMPT_LINKS;
+        for peer in peers {
+            if !self.node().is_relay() || !peer.is_relay() || self.links.is_up(now, peer) && prompt.next().is_some() {
+                self.do_chore(now, peer, chore);
+            } else {
+                self.chores.add(now, peer, chore);
+            }
         }
     }
 
-    fn dial(&mut self, now: Instant, peer: NodeId, errand: Errand) {
-        match errand {
+    fn do_chore(&mut self, now: Instant, peer: NodeId, chore: Chore) {
+        match chore {
             _ if !self.charter.is_neighbour(peer) => {}
-            Errand::Flood => self.links.poke(now, peer, Duration::MAX),
-            Errand::Beacon => self.forwarder.dial(now, peer),
+            Chore::Floods => self.pass_floods(now, peer),
+            Chore::Beacons => self.forwarder.pass_beacons(now, &self.charter, peer),
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use scree_base::{Incarnation, Instant, Signed};
 
-use super::{Arrival, Errand, Slide, Upstream};
+use super::{Arrival, Chore, Slide, Upstream};
 use crate::Connection;
 use crate::scheduled::Custodian;
 use crate::wire::{Answer, Beacon, Frame, Misbehavior, Packet, PacketId, ReportKey, VerifiedPacket};
@@ -32,8 +32,10 @@ impl Slide {
         let was_exclusive = self.forwarder.is_exclusive(now);
         let may_check =
             || from.is_none_or(|from| self.links.allowance(from).is_some_and(|it| it.beacons.allow(now, 1)));
-        let unreached = self.forwarder.handle_beacon(now, &self.charter, from, beacon, may_check)?;
-        unreached.into_iter().for_each(|peer| self.dial_in_spare_time(now, peer, Errand::Beacon));
+        let (lot, node) = (beacon.unverified().time_us, self.charter.node);
+        let mut untold = self.forwarder.handle_beacon(now, &self.charter, from, beacon, may_check)?;
+        untold.sort_by_cached_key(|&peer| blake3::hash(&scree_base::encode(&(lot, node, peer))).as_bytes()[0]);
+        self.tell_all(now, untold, Chore::Beacons);
         self.forwarder.beacons().for_each(|newest| self.flooder.handle_beacon(now, &self.charter, newest));
         if !was_exclusive && self.forwarder.is_exclusive(now) {
             self.make_way(now);
