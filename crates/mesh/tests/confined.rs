@@ -39,8 +39,9 @@ fn bring_part(relay: &mut Relay, signer: NodeId) {
 }
 
 fn outputs(relay: &mut Relay) -> Vec<Output> {
-    relay.handle_timeout(NOW);
-    std::iter::from_fn(|| relay.poll_output(NOW)).collect()
+    let chores_at = NOW + std::time::Duration::from_millis(1);
+    relay.handle_timeout(chores_at);
+    std::iter::from_fn(|| relay.poll_output(chores_at)).collect()
 }
 
 fn dials(relay: &mut Relay) -> Vec<NodeId> {

@@ -118,9 +118,7 @@ fn outage(machines: u32) -> Workload {
     workload
 }
 
-/// With 200 relays on a core, their handshakes then keep every layer from delivering for a minute or more.
 #[test]
-#[should_panic(expected = "the router's floods woke")]
 fn the_routers_own_floods_keep_to_a_part_in_an_outage() {
     let mut simulation = simulate(outage(10), Options::new(1));
     simulation.run_until(10.0);

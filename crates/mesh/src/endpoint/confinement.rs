@@ -1,4 +1,4 @@
-//! Keeps the fallback modes to the part of a vast mesh that the [`Width`] allows.
+//! Keeps the fallback modes and the router's floods to the part of a vast mesh that the [`Width`] allows.
 
 use std::borrow::Cow;
 
@@ -10,10 +10,12 @@ use crate::mode::{Confines, Layer, Width, is_vast};
 impl MeshEndpoint {
     /// Call it before `layer` sends. A turn that begins takes in the paths that have worked.
     pub(super) fn confine(&mut self, now: Instant, layer: Layer) {
+        let width = self.fallback.arbiter.width(self.topology().relays as usize);
+        self.router.confine(width != Width::Whole);
         if layer == Layer::Fast {
             return;
         }
-        let Width::Part(size) = self.fallback.arbiter.width(self.topology().relays as usize) else {
+        let Width::Part(size) = width else {
             return if self.fallback.confines.take().is_some() {
                 self.follow_confines(now, true);
             };

@@ -29,6 +29,8 @@ pub struct Floods {
     pub found: Option<Vec<Edge>>,
     /// Nothing else is known to get through, until data does.
     pub are_urgent: bool,
+    /// In a vast mesh, until the fallback modes may wake all of it too.
+    pub are_barred: bool,
 }
 
 /// How the stream is doing.
@@ -75,6 +77,9 @@ impl Floods {
     }
 
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
+        if self.are_barred {
+            return None;
+        }
         // Every neighbour is sent it, and reports.
         let line_interval =
             3.0 * HEADER_BYTES * map.graph.next_hops[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
