@@ -1,5 +1,7 @@
 //! Whom a relay wakes for a confined beacon, and for its round.
 
+use std::time::Duration;
+
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use scree_base::{Authority, Incarnation, Instant, NodeId, SecretKey, Topology};
@@ -7,6 +9,7 @@ use scree_mesh::wire::{Beacon, Frame, Mode, Part};
 use scree_mesh::{Connection, Input, Machine, Output, Relay, Side};
 
 const NOW: Instant = Instant::START;
+const CHORES_GAP: Duration = Duration::from_millis(1);
 const HUB: NodeId = NodeId::relay(0);
 const NAMED: NodeId = NodeId::relay(1);
 const OTHER: NodeId = NodeId::relay(2);
@@ -39,9 +42,8 @@ fn bring_part(relay: &mut Relay, signer: NodeId) {
 }
 
 fn outputs(relay: &mut Relay) -> Vec<Output> {
-    let chores_at = NOW + std::time::Duration::from_millis(1);
-    relay.handle_timeout(chores_at);
-    std::iter::from_fn(|| relay.poll_output(chores_at)).collect()
+    relay.handle_timeout(NOW + CHORES_GAP);
+    std::iter::from_fn(|| relay.poll_output(NOW + CHORES_GAP)).collect()
 }
 
 fn dials(relay: &mut Relay) -> Vec<NodeId> {
@@ -50,7 +52,7 @@ fn dials(relay: &mut Relay) -> Vec<NodeId> {
 
 /// What it sends first on a new connection.
 fn opening(relay: &mut Relay, peer: NodeId) -> Vec<Frame> {
-    let (later, connection) = (NOW + scree_mesh::flood::tuning::TICK, Connection::dialled(peer));
+    let (later, connection) = (NOW + CHORES_GAP + scree_mesh::flood::tuning::TICK, Connection::dialled(peer));
     relay.handle_input(later, Input::Connected(connection));
     relay.handle_timeout(later);
     let frame = |output| match output {

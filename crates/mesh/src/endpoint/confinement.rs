@@ -12,6 +12,7 @@ impl MeshEndpoint {
     pub(super) fn confine(&mut self, now: Instant, layer: Layer) {
         let width = self.fallback.arbiter.width(self.topology().relays as usize);
         self.router.confine(width != Width::Whole);
+        self.fallback.round_trip.is_confined = width != Width::Whole;
         if layer == Layer::Fast {
             return;
         }

@@ -39,7 +39,7 @@ pub struct Fallback {
     active_since: Instant,
     /// When the latest packet that it has answered was sent. Its status is no older, whatever relays have hoarded.
     informed_as_of: Instant,
-    round_trip: RoundTrip,
+    pub round_trip: RoundTrip,
 }
 
 /// What a [`Delivery`] or a cumulative ACK holds for the origin.

@@ -22,6 +22,8 @@ pub struct RoundTrip {
     recent: Option<(Duration, Instant)>,
     /// Until then: for how long floods have had the mesh in this turn, and in earlier ones.
     awaited: (Duration, Duration),
+    /// The router sends no floods, so there is no slow answer to wait for.
+    pub is_confined: bool,
 }
 
 impl RoundTrip {
@@ -41,7 +43,7 @@ impl RoundTrip {
 
     /// Whether no answer has ever come, and the first may still be on its way. The wait doubles with each that was vain.
     pub fn is_awaited(&self) -> bool {
-        self.least.is_none() && self.awaited.0 < PATH_ROUND_TRIP_MAX.min(FIRST_ANSWER_WAIT + self.awaited.1)
+        !self.is_confined && self.least.is_none() && self.awaited.0 < PATH_ROUND_TRIP_MAX.min(FIRST_ANSWER_WAIT + self.awaited.1)
     }
 
     /// The fast router has been sending for so much longer.
