@@ -43,7 +43,9 @@ impl RoundTrip {
 
     /// Whether no answer has ever come, and the first may still be on its way. The wait doubles with each that was vain.
     pub fn is_awaited(&self) -> bool {
-        !self.is_confined && self.least.is_none() && self.awaited.0 < PATH_ROUND_TRIP_MAX.min(FIRST_ANSWER_WAIT + self.awaited.1)
+        !self.is_confined
+            && self.least.is_none()
+            && self.awaited.0 < PATH_ROUND_TRIP_MAX.min(FIRST_ANSWER_WAIT + self.awaited.1)
     }
 
     /// The fast router has been sending for so much longer.
