@@ -33,3 +33,15 @@ The search's count has one to spare, since two would pass only 97.6 times in 100
 | The pause | `Router::forget_stall` | 21 of 40, which is only just caught |
 | The backfill | The recall in `Narrowing::poll` | Hundreds of live messages still wait, which no seed may have |
 | The search | `Effort::cut` | 16 of 16 |
+| Scapegoats | The price of sharing a relay | 40 of 47 |
+| Idle links | The charge for a false plea of an outage | 18 of 24 |
+| Hoarders | Both the search's new paths and the floods | 17 of 32. Either alone stands in for the other, with 1 and 3. Without the search's scores 4 miss, and without its candidates 2 |
+| Throttles | `Reputation::handle_failure` | 23 of 24, where 9 dip today. It does **not** notice the loss of the search's new paths (13), scores (7) or candidates (6), or of the floods (1) |
+
+Two defences that these tests were written for show no gain on seeds 1 to 15. Hoarders never miss with [late bytes counted twice](../trickle.md#bytes-that-counted-twice), and throttles dip on 7, with or without
+[the weight of strikes](../bugs/throttles-keep-drawing-data.md). **Among throttles the floods do harm,** since the rate dips on one seed without them.
+
+## Cost
+
+By the runs' mean times on a busy machine, the counts take 21 CPU-minutes. The old forms took 16, since CI played the 47 seeds of scapegoats once for each of two tests.
+The scapegoats' expected failure takes about 4 more, until it has found a miss. None is in `tests/quick`.
