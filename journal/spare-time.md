@@ -53,7 +53,7 @@ The router takes both silences for losses, and the receiver's for a reason to se
 ## Idle relays and flooders' victims
 
 200 real relays with a membership log, on three busy cores, with both ends killed. Seven flooders took 13% of a core, and their 67 honest neighbours **3.4%, against a target of 3.**
-IDLE
+Idle, the 200 take 1.2% of a core in the first minute after a change, and **0.3%** from then on, against a target of 1.
 The held calls' probes wake nobody, but they are 720 segments a second, which a host pays for in its kernel and any tunnel.
 
 A flooder on a link in use is still not shed. An allowance for each packet that comes in that name would do, but reliable flooding's frames need one too, and that was not built.
