@@ -65,7 +65,7 @@ impl MeshEndpoint {
             rtt: rtt.into(),
             slack: slack.into(),
             margin: allowance,
-            is_bulk: self.slide.is_bulk,
+            is_bulk: self.slide.is_bulk(),
             next_hops: next_hops.collect(),
         };
         self.checks.under_way.insert(self.serial + 1, path);
