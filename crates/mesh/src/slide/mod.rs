@@ -1,5 +1,6 @@
 //! What relays and endpoints have in common: links, a bounded buffer, signed custody, and handing packets downhill.
 
+mod chores;
 mod custody;
 mod flooding;
 mod foresight;
@@ -16,6 +17,7 @@ mod transit;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use chores::{Chore, Chores, PROMPT_LINKS};
 use custody::{Awaited, Owed};
 use forwarding::Held;
 use link::Subject;
@@ -56,6 +58,7 @@ pub struct Slide {
     foreseen: Seen,
     known_signatures: KnownSignatures,
     owed: Owed,
+    chores: Chores,
     /// By downstream node.
     awaited: BTreeMap<NodeId, Awaited>,
     /// By the other side's exchange key.
@@ -108,6 +111,7 @@ impl Slide {
             foreseen: Seen::default(),
             known_signatures: KnownSignatures::default(),
             owed: Owed::default(),
+            chores: Chores::default(),
             awaited: BTreeMap::new(),
             report_keys: BTreeMap::new(),
             returned: VecDeque::new(),
@@ -203,6 +207,9 @@ impl Slide {
         while let Some(packet) = self.transits.poll_due(now) {
             self.handle_deadline(now, packet);
         }
+        for (peer, chore) in self.chores.handle_timeout(now, |peer| self.links.is_connected(peer)) {
+            self.do_chore(now, peer, chore);
+        }
         let mut custodian = Custodian { charter: &self.charter, ledger: &mut self.ledger };
         self.forwarder.handle_timeout(now, &mut custodian);
         self.flooder.handle_timeout(now, &self.charter, |peer| self.forwarder.is_moving(now, peer));
@@ -244,6 +251,7 @@ impl Slide {
             self.transits.poll_timeout(),
             self.links.poll_timeout(),
             self.owed.poll_timeout(),
+            self.chores.poll_timeout(),
             self.forwarder.poll_timeout(),
             self.flooder.poll_timeout(),
             self.switch.as_ref().and_then(Switch::poll_timeout),
@@ -256,6 +264,26 @@ impl Slide {
     /// As routes name it.
     fn node(&self) -> NodeId {
         self.charter.node.end()
+    }
+
+    /// `peers` come in a random order. The links of the ends are few, and every path needs them.
+    fn tell_all(&mut self, now: Instant, peers: impl IntoIterator<Item = NodeId>, chore: Chore) {
+        let mut prompt = 0..PROMPT_LINKS;
+        for peer in peers {
+            if !self.node().is_relay() || !peer.is_relay() || self.links.is_up(now, peer) && prompt.next().is_some() {
+                self.do_chore(now, peer, chore);
+            } else {
+                self.chores.add(now, peer, chore);
+            }
+        }
+    }
+
+    fn do_chore(&mut self, now: Instant, peer: NodeId, chore: Chore) {
+        match chore {
+            _ if !self.charter.is_neighbour(peer) => {}
+            Chore::Floods => self.pass_floods(now, peer),
+            Chore::Beacons => self.forwarder.pass_beacons(now, &self.charter, peer),
+        }
     }
 
     fn drain_switch(&mut self, now: Instant) {
