@@ -4,14 +4,13 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use axum::Router;
 use itertools::Itertools;
 use scree_api::NO_SUCH_STREAM;
 use scree_base::Verified;
 use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
 use scree_group::{Member, Roster};
-use scree_log::Disk;
 use scree_net::Identity;
 use scree_node::Config;
 use scree_stream::{Endpoint, MAIN, Receiver, Report};
@@ -19,7 +18,7 @@ use tokio::sync::watch;
 
 use crate::call_error::{CallError, Cause};
 use crate::driver::{Role, order};
-use crate::folders::streams::{left_out_among, stream_config, stream_file, usual_folders};
+use crate::folders::streams::{stream_config, stream_file, usual_folders};
 use crate::known_streams::KnownStreams;
 use crate::papers::Streams;
 use crate::receiving::{Receiving, readers};
@@ -55,6 +54,8 @@ pub struct Open {
     pub watch: Arc<dyn Watched>,
     /// What the admin address serves under `/streams/NAME`.
     pub routes: Router,
+    /// What it serves of the mesh and the site. Only `main` has any.
+    pub site_routes: Router,
 }
 
 pub enum Service {
@@ -67,7 +68,8 @@ pub struct Planned {
     pub slot: usize,
     pub config: Config,
     pub port: Port,
-    pub usual_folders: [PathBuf; 2],
+    /// `main` has none.
+    pub usual_folders: Option<[PathBuf; 2]>,
 }
 
 struct Standing {
@@ -111,8 +113,13 @@ impl Service {
     }
 
     /// `None` at a lone end.
-    fn with_member<T>(&self, look: impl FnOnce(&Member) -> T) -> Option<T> {
+    pub fn with_member<T>(&self, look: impl FnOnce(&Member) -> T) -> Option<T> {
         with_driver!(self, driver => driver.inspect(|role, _| role.leadership().seated.member().map(look)))
+    }
+
+    /// See [`crate::driver::Driver::session`].
+    pub fn session(&self) -> Option<(u64, u64)> {
+        with_driver!(self, driver => driver.session())
     }
 
     fn take(&self, Identity { charter, key, .. }: &Identity, is_retired: bool) {
@@ -139,10 +146,11 @@ impl Service {
 }
 
 impl Hosted {
-    /// No stream is open yet. Also gives those beside `main` that can be opened.
-    pub fn plan(config: &Config, identity: &Identity, data: &dyn Disk) -> Result<(Hosted, Carrier, Vec<Planned>)> {
+    /// No stream is open yet. Also gives those that can be opened, `main` first.
+    pub fn plan(config: &Config, identity: &Identity, known: Arc<KnownStreams>) -> Result<(Hosted, Carrier, Vec<Planned>)> {
         let (mut slots, mut numbered) = (vec![Slot::new(MAIN)], vec![0]);
-        let (mut carrier, mut planned) = (Carrier::default(), Vec::new());
+        let main = Planned { slot: 0, config: config.clone(), port: Port::main_among(known.count()), usual_folders: None };
+        let (mut carrier, mut planned) = (Carrier::default(), vec![main]);
         for name in config.endpoint()?.streams.keys() {
             let slot = Slot::new(name);
             match Planned::new(config, name, slots.len(), &mut carrier) {
@@ -154,8 +162,6 @@ impl Hosted {
             }
             slots.push(slot);
         }
-        let left_out = left_out_among(config, data.list_unsealed().context("cannot list the data folder")?)?;
-        let known = KnownStreams::new(config.endpoint()?.streams.keys().cloned(), left_out).into();
         let standing = Standing { identity: identity.clone(), roster: None, is_retired: false, is_fenced: false };
         let hosted =
             Hosted { slots, numbered, known, leads_site: watch::Sender::new(false), standing: standing.into() };
@@ -166,8 +172,8 @@ impl Hosted {
         Port::main_among(self.known.count())
     }
 
-    pub fn main(&self) -> &Open {
-        self.slots[0].open.get().expect("nothing is served before main is open")
+    pub fn main(&self) -> Result<&Open, CallError> {
+        self.slots[0].served()
     }
 
     /// `main` is first.
@@ -346,7 +352,7 @@ impl Planned {
         let file = stream_file(site, name)?;
         let badge = Badge { id: file.declaration.id, key: StatusKey(file.status_key) };
         let port = carrier.add(badge, site.endpoint()?.streams[name].class.into())?;
-        Ok(Planned { slot, config, port, usual_folders })
+        Ok(Planned { slot, config, port, usual_folders: Some(usual_folders) })
     }
 }
 

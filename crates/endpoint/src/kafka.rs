@@ -126,6 +126,10 @@ impl Gate {
 impl Port {
     /// For as long as the process runs.
     pub fn serve(self, kafka: Kafka) -> Handles {
+        for thread in self.threads.handles().0.iter().filter(|_| !kafka.stream.is_empty()) {
+            let stream = kafka.stream.clone();
+            thread.spawn(async { scree_node::process::dedicate_thread(stream) });
+        }
         self.front_end.send(kafka).ok();
         Box::leak(Box::new(self.threads)).handles()
     }

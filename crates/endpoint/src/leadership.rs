@@ -21,6 +21,8 @@ pub struct Leadership<E> {
     pub is_retired: bool,
     /// Another member leads the site, and so has the way into the mesh and the clients.
     pub is_aside: bool,
+    /// For the log, unless it is `main`.
+    pub stream: Option<String>,
     node: NodeId,
     pub peers: Option<Arc<Peers>>,
     /// Of the roster that `peers` go by.
@@ -49,6 +51,7 @@ impl<E: Machine> Leadership<E> {
             plain_refused_at: None,
             is_retired: false,
             is_aside: false,
+            stream: None,
             node,
             peers,
             roster_serial: None,
@@ -107,8 +110,8 @@ impl<E: Machine> Leadership<E> {
         self.send_to_peers();
         let (before, term) = (*self.lead.borrow(), self.served_term());
         if term != before.term {
-            before.term.inspect(|term| tracing::info!(term, "stepped down"));
-            term.inspect(|term| tracing::info!(term, "leading"));
+            before.term.inspect(|term| tracing::info!(term, stream = self.stream, "stepped down"));
+            term.inspect(|term| tracing::info!(term, stream = self.stream, "leading"));
             self.reads.clear();
             self.lead.send_replace(Lead { term, ..Lead::default() });
         }

@@ -23,7 +23,7 @@ use super::driver::{Driver, Role, order};
 use super::leadership::member_at;
 use super::papers::Papers;
 use super::watch::Watch;
-use crate::hosted::Hosted;
+use crate::hosted::{Hosted, Open};
 use crate::site::exclusions::Exclusions;
 use crate::site::peers::{Gossip, Peers};
 use crate::site::stranding::{Comparison, Crawl, Way};
@@ -66,9 +66,10 @@ pub fn hand_over_before_termination(
 }
 
 /// Until its peers have dialled it, a member that has just started would take them for absent, and raise an alarm.
-pub async fn await_first_contact(driver: Arc<Driver<impl Role>>) {
+pub async fn await_first_contact(hosted: &Hosted) {
     let deadline = Instant::now() + FIRST_CONTACT_WAIT_MAX;
-    while order(&driver, |member| member.leader().is_none()).unwrap_or(false) && Instant::now() < deadline {
+    let is_leaderless = |open: &Open| open.service.with_member(|member| member.leader().is_none()) == Some(true);
+    while hosted.open().any(is_leaderless) && Instant::now() < deadline {
         sleep(CHECK_GAP).await;
     }
 }

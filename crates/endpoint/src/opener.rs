@@ -1,138 +1,197 @@
-//! Opens each stream beside `main` on a thread of its own, so that a folder that fails or hangs holds up no other.
+//! Opens each stream on a thread of its own, so that a folder that fails or hangs holds up no other.
 
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Error, Result};
+use axum::Router;
 use scree_log::Disk;
 use scree_mesh::MeshEndpoint;
 use scree_net::{Clock, Handle};
+use scree_node::process::{self, advice_for};
 use scree_node::{Config, reload};
-use scree_stream::{Receiver, Sender};
-use tracing::Instrument;
+use scree_stream::{MAIN, Receiver, Sender};
+use tokio::sync::watch;
+use tracing::{Instrument, Span};
 
-use crate::admin;
+use crate::access::Handles;
+use crate::admin::{self, Admin};
 use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
 use crate::folders::rehearsal::retire_former_anchor;
 use crate::folders::room::Floor;
-use crate::folders::streams::advice_for;
+use crate::folders::streams::keep_usual_folders;
 use crate::hosted::{Hosted, Open, Planned, Service, Slot};
 use crate::kafka::{Gate, Kafka};
-use crate::member::Parts;
+use crate::member::{self, Parts};
 use crate::papers::Papers;
-use crate::site::exclusions::Exclusions;
-use crate::site::peers::Peers;
+use crate::site::fence;
+use crate::site::premises::{LockFolders, Premises, Tenant};
 use crate::stream::{Site, Stream};
 use crate::watch::Watch;
 
-/// A start waits this long for the first tries, so that clients who come at once are not turned away.
-const FIRST_TRY_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A start waits this long for the first tries of `main` and of the others, so that clients who come at once are not
+/// turned away.
+const FIRST_TRY_WAITS_MAX: [Duration; 2] = [Duration::from_secs(10), Duration::from_millis(500)];
 /// A disk may come late. The gap doubles, since a try may read much of the log.
 const RETRY_GAP_MIN: Duration = Duration::from_secs(1);
 const RETRY_GAP_MAX: Duration = Duration::from_secs(30);
 const FLOOR_REVIEW_GAP: Duration = Duration::from_secs(1);
 
-/// Gives the data folder and the anchor of the stream that a config describes.
-pub type LockFolders = Arc<dyn Fn(&Config) -> Result<[Arc<dyn Disk>; 2]> + Send + Sync>;
-
-#[derive(Clone)]
 pub struct Opener {
-    pub site: Config,
+    pub tenant: Tenant,
+    pub premises: Premises,
     pub gate: Gate,
     pub hosted: Arc<Hosted>,
     pub lock_folders: LockFolders,
-    pub papers: Papers,
-    /// Those of `main`, in a group.
-    pub peers: Option<Arc<Peers>>,
-    pub mesh_endpoint: Handle<MeshEndpoint>,
     pub clock: Clock,
-    pub exclusions: Exclusions,
     pub reloader: reload::Handle,
-    /// Runs the watches.
-    pub operators: tokio::runtime::Handle,
+    /// The API's, once it listens.
+    pub client_threads: watch::Receiver<Option<Handles>>,
+    /// For the watches, and for a member's gossip.
+    pub runtime: tokio::runtime::Handle,
 }
 
+/// Is dropped once a stream has opened, or has failed for the first time.
+type Untried = Option<mpsc::Sender<()>>;
+
 impl Opener {
+    /// Fails only at a site that has nothing but `main`, and cannot open that.
     pub fn start(self, streams: Vec<Planned>) -> Result<()> {
-        let (untried, all_tried) = mpsc::channel::<()>();
+        if !self.hosted.has_several() {
+            return self.open(&streams[0], &mut None);
+        }
+        let (opener, began_at) = (Arc::new(self), Instant::now());
+        let (untried, all_tried): (Vec<_>, Vec<_>) = FIRST_TRY_WAITS_MAX.iter().map(|_| mpsc::channel()).unzip();
         for stream in streams {
-            let (opener, untried) = (self.clone(), untried.clone());
-            thread::Builder::new().name("opener".into()).spawn(move || opener.keep_trying(&stream, untried))?;
+            let (opener, untried) = (opener.clone(), untried[stream.slot.min(1)].clone());
+            thread::Builder::new().name("opener".into()).spawn(move || opener.keep_trying(&stream, Some(untried)))?;
         }
         drop(untried);
-        all_tried.recv_timeout(FIRST_TRY_WAIT_MAX).ok();
+        for (tried, wait) in all_tried.iter().zip(FIRST_TRY_WAITS_MAX) {
+            tried.recv_timeout(wait.saturating_sub(began_at.elapsed())).ok();
+        }
         Ok(())
     }
 
-    fn keep_trying(&self, stream: &Planned, untried: mpsc::Sender<()>) {
-        let (slot, mut untried) = (&self.hosted.slots()[stream.slot], Some(untried));
-        insist(slot, || {
-            let _untried = untried.take();
-            tracing::info_span!("stream", name = slot.name).in_scope(|| self.open(stream))
-        });
+    fn keep_trying(&self, stream: &Planned, mut untried: Untried) {
+        let slot = &self.hosted.slots()[stream.slot];
+        let span = if stream.slot == 0 { Span::none() } else { tracing::info_span!("stream", name = slot.name) };
+        match &self.premises.folders {
+            Err(error) if stream.slot == 0 => self.await_premises(slot, error, untried),
+            _ => insist(slot, &mut untried, |untried| span.in_scope(|| self.open(stream, untried))),
+        }
     }
 
-    fn open(&self, stream: &Planned) -> Result<()> {
+    /// The site's exclusions and notes are only in memory meanwhile, so it takes a new start to use the folders.
+    fn await_premises(&self, main: &Slot, error: &Error, untried: Untried) {
+        main.note_obstacle(format!("{error:#}"));
+        drop(untried);
+        thread::sleep(RETRY_GAP_MIN);
+        insist(main, &mut None, |_| {
+            let tenant = Tenant { identity: self.hosted.identity(), ..self.tenant.clone() };
+            tenant.open_on((self.lock_folders)(&tenant.config)?)?;
+            tracing::warn!("main's folders can be used again, and this endpoint starts again on them");
+            Err(process::start_again())
+        })
+    }
+
+    fn open(&self, stream: &Planned, untried: &mut Untried) -> Result<()> {
         match stream.config.role()? {
-            scree_stream::Role::Sender => self.open_as(stream, Sender::open, Service::sending),
-            scree_stream::Role::Receiver => self.open_as(stream, Receiver::open, Service::receiving),
+            scree_stream::Role::Sender => self.open_as(stream, untried, Sender::open, Service::sending),
+            scree_stream::Role::Receiver => self.open_as(stream, untried, Receiver::open, Service::receiving),
         }
     }
 
     fn open_as<R: Role>(
         &self,
-        Planned { slot, config, port, usual_folders }: &Planned,
+        planned @ Planned { slot, config, port, usual_folders }: &Planned,
+        untried: &mut Untried,
         open_lone: OpenLone<R::End>,
         service: fn(&Stream<R>, &Site) -> Service,
     ) -> Result<()> {
-        let (folders, identity) = ((self.lock_folders)(config)?, &self.hosted.identity());
-        let (papers, mesh_endpoint) =
-            (&self.papers.of_stream(folders.clone(), usual_folders)?, self.mesh_endpoint.clone());
-        let ([disk, anchor], own, mains) = (folders, config.endpoint()?, self.site.endpoint()?);
-        let peers = self.peers.as_ref().zip(own.stream.declaration.as_ref()).map(|(it, own)| it.of_stream(own.id));
+        let (([disk, anchor], papers, floor), identity) = (self.take_folders(planned)?, &self.hosted.identity());
+        let declared = config.endpoint()?.stream.declaration.as_ref();
+        let peers = self.tenant.peers.clone().map(|mains| declared.map_or(mains.clone(), |it| mains.of_stream(it.id)));
         let roster = if peers.is_some() { config.group(&identity.charter)? } else { None };
         roster.iter().try_for_each(|_| retire_former_anchor(config, identity, &*disk, &*anchor))?;
+        let (mesh_endpoint, papers) = (self.tenant.mesh_endpoint.clone(), &papers);
         let site = Site { config, identity, papers, mesh_endpoint, port: *port, clock: self.clock, peers, roster };
-        let floor =
-            Floor::new((&own.data, &own.stream), (&[mains.data.clone(), anchor_path(&self.site)?], &mains.stream))?;
         let kafka_port = self.gate.listen(config)?;
-        let stream = Stream::<R>::start(&site, [floor.guard(disk), anchor], open_lone)?;
-        self.operators.spawn(review(floor, stream.driver.clone(), self.hosted.clone()));
-        let (driver, log) = (stream.driver.clone(), stream.store.log().clone());
-        let (exclusions, reloader) = (self.exclusions.clone(), self.reloader.clone());
+        let stream = Stream::<R>::start(&site, [disk, anchor], open_lone)?;
+        usual_folders.clone().into_iter().try_for_each(keep_usual_folders)?;
+        floor.map(|floor| self.runtime.spawn(review(floor, stream.driver.clone(), self.hosted.clone())));
         let service = service(&stream, &site);
-        let kafka = insist(&self.hosted.slots()[*slot], || Kafka::open(&site, &stream, service.readers()));
+        // The stream cannot be opened a second time.
+        let open_kafka = |_: &mut _| Kafka::open(&site, &stream, service.readers());
+        let kafka = match self.hosted.has_several() {
+            true => insist(&self.hosted.slots()[*slot], untried, open_kafka),
+            false => open_kafka(untried)?,
+        };
         let (front_end, crowding) = kafka.as_ref().map(|it| (it.front_end(), it.crowding())).unzip();
-        let watch =
-            Watch::new(papers.clone(), driver, exclusions, reloader, crowding.unwrap_or_default(), log, config)?;
-        let kafka_threads = kafka_port.zip(kafka).map(|(port, kafka)| port.serve(kafka)).unwrap_or_default();
-        let watching = watch.clone().run_for_stream(self.mesh_endpoint.clone(), kafka_threads);
-        self.operators.spawn(watching.in_current_span());
-        self.operators.spawn(watch.clone().follow_readers(stream.store.clone()));
+        let (driver, exclusions) = (stream.driver.clone(), self.premises.exclusions.clone());
+        let (reloader, crowding, log) = (self.reloader.clone(), crowding.unwrap_or_default(), stream.store.log().clone());
+        let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader, crowding, log, config)?;
         let routes = admin::stream::routes(&stream, watch.clone(), papers.intake.clone(), front_end.clone());
-        if let Some(peers) = site.peers.clone() {
-            let (papers, hosted, driver, watch) =
-                (papers.clone(), self.hosted.clone(), stream.driver.clone(), watch.clone());
-            let (node, mesh_endpoint, exclusions) = (config.node, site.mesh_endpoint.clone(), self.exclusions.clone());
-            Parts { node, papers, hosted, peers, driver, mesh_endpoint, exclusions, watch, front_end }
-                .join(self.operators.clone())?;
+        let site_routes = if *slot == 0 { self.serve_site(&driver, &watch, routes.clone())? } else { Router::new() };
+        self.hosted.admit(*slot, Open { service, watch: watch.clone(), routes, site_routes });
+        self.run_watch(&stream, &watch, kafka_port.zip(kafka).map(|(port, kafka)| port.serve(kafka)).unwrap_or_default());
+        let Site { peers: Some(peers), mesh_endpoint, .. } = site else { return Ok(()) };
+        let (node, papers, hosted) = (config.node, papers.clone(), self.hosted.clone());
+        Parts { node, papers, hosted, peers, driver, mesh_endpoint, exclusions, watch, front_end }.join(self.runtime.clone())
+    }
+
+    /// A further stream's data folder keeps to its floor.
+    fn take_folders(&self, stream: &Planned) -> Result<([Arc<dyn Disk>; 2], Papers, Option<Arc<Floor>>)> {
+        let Premises { papers, folders, .. } = &self.premises;
+        if let (0, Ok(folders)) = (stream.slot, folders) {
+            return Ok((folders.clone(), papers.clone(), None));
         }
-        self.hosted.admit(*slot, Open { service, watch, routes });
-        Ok(())
+        let ([disk, anchor], site) = ((self.lock_folders)(&stream.config)?, &self.tenant.config);
+        let papers = papers.of_stream([disk.clone(), anchor.clone()])?;
+        let (own, mains) = (stream.config.endpoint()?, site.endpoint()?);
+        let floor = Floor::new((&own.data, &own.stream), (&[mains.data.clone(), anchor_path(site)?], &mains.stream))?;
+        Ok(([floor.guard(disk), anchor], papers, Some(floor)))
+    }
+
+    /// What `main` does for the site as a whole. Gives its part of the admin address.
+    fn serve_site<R: Role>(&self, driver: &Arc<Driver<R>>, watch: &Arc<Watch<R>>, own: Router) -> Result<Router> {
+        let (hosted, Premises { papers, exclusions, .. }) = (self.hosted.clone(), &self.premises);
+        self.runtime.spawn(fence::leave_once_dismissed(driver.clone(), hosted.clone(), self.tenant.mesh_endpoint.clone()));
+        if self.tenant.peers.is_some() {
+            member::hand_over_before_termination(driver.clone(), hosted.clone(), self.runtime.clone())?;
+        }
+        Ok(Admin::new(watch.clone(), hosted, driver.clone(), exclusions.clone(), papers.clone()).routes(own))
+    }
+
+    fn run_watch<R: Role>(&self, stream: &Stream<R>, watch: &Arc<Watch<R>>, kafka_threads: Handles) {
+        self.runtime.spawn(watch.clone().follow_readers(stream.store.clone()));
+        let (watch, hosted, mesh_endpoint) = (watch.clone(), self.hosted.clone(), self.tenant.mesh_endpoint.clone());
+        let mut client_threads = self.client_threads.clone();
+        let run = async move {
+            let Some(api) = client_threads.wait_for(Option::is_some).await.ok().and_then(|it| it.clone()) else { return };
+            member::await_first_contact(&hosted).await;
+            match watch.is_of_main() {
+                true => watch.run(mesh_endpoint, Handles([&kafka_threads.0[..], &api.0].concat().into())).await,
+                false => watch.run_for_stream(mesh_endpoint, kafka_threads).await,
+            }
+        };
+        self.runtime.spawn(run.in_current_span());
     }
 }
 
 /// Tries until it succeeds, and shows meanwhile what is in the way.
-fn insist<T>(slot: &Slot, mut attempt: impl FnMut() -> Result<T>) -> T {
+fn insist<T>(slot: &Slot, untried: &mut Untried, mut attempt: impl FnMut(&mut Untried) -> Result<T>) -> T {
     let mut gap = RETRY_GAP_MIN;
     loop {
-        match attempt() {
+        match attempt(untried).map_err(|error| format!("{error:#}")) {
             Ok(outcome) => return outcome,
-            Err(error) => slot.note_obstacle(advice_for(&slot.name, &format!("{error:#}"))),
+            Err(words) if slot.name == MAIN => slot.note_obstacle(words),
+            Err(words) => slot.note_obstacle(advice_for(&slot.name, &words)),
         }
+        *untried = None;
         thread::sleep(gap);
         gap = RETRY_GAP_MAX.min(2 * gap);
     }
@@ -140,7 +199,7 @@ fn insist<T>(slot: &Slot, mut attempt: impl FnMut() -> Result<T>) -> T {
 
 async fn review(floor: Arc<Floor>, driver: Arc<Driver<impl Role>>, hosted: Arc<Hosted>) {
     loop {
-        floor.review(driver.report().log_bytes, hosted.main().service.report().log_bytes);
+        floor.review(driver.report().log_bytes, hosted.main().map_or(0, |main| main.service.report().log_bytes));
         tokio::time::sleep(FLOOR_REVIEW_GAP).await;
     }
 }

@@ -1,8 +1,5 @@
 //! The charter and the TLS policy that an endpoint works under, which a reload replaces, and the order to drain.
 
-use std::fs::{DirBuilder, File};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -32,8 +29,6 @@ pub struct Papers {
     disk: Arc<dyn Disk>,
     /// Only a lone end's.
     anchor: Option<Arc<dyn Disk>>,
-    /// Those by which a later start knows of this stream, unless it is `main`.
-    usual_folders: Arc<[PathBuf]>,
 }
 
 /// All of a site's, as a reload sees them.
@@ -69,16 +64,15 @@ impl Papers {
             is_retired: watch::Sender::new(false),
             disk,
             anchor,
-            usual_folders: Arc::default(),
         })
     }
 
     /// For a further stream, which shares all but its folders and its order to drain.
-    pub fn of_stream(&self, [disk, anchor]: [Arc<dyn Disk>; 2], usual_folders: &[PathBuf]) -> Result<Papers> {
+    pub fn of_stream(&self, [disk, anchor]: [Arc<dyn Disk>; 2]) -> Result<Papers> {
         let anchor = self.anchor.as_ref().map(|_| anchor);
         claim_at_start(&*disk, anchor.as_deref(), &self.charter())?;
-        let (intake, usual_folders) = (IntakeSwitch::open(anchor.clone())?.into(), usual_folders.into());
-        Ok(Papers { intake, disk, anchor, usual_folders, ..self.clone() })
+        let intake = IntakeSwitch::open(anchor.clone())?.into();
+        Ok(Papers { intake, disk, anchor, ..self.clone() })
     }
 
     pub fn charter(&self) -> Arc<Verified<Charter>> {
@@ -89,11 +83,8 @@ impl Papers {
         self.labels.borrow().clone()
     }
 
-    /// Puts the notes of the stream, the charter and the format back, if they have been removed.
+    /// Puts the notes of the charter and the format back, if they have been removed.
     pub fn note_again(&self) {
-        for folder in self.usual_folders.iter() {
-            DirBuilder::new().mode(0o700).create(folder).and_then(|()| File::open(folder.join(".."))?.sync_all()).ok();
-        }
         // It refuses only a charter that a reload is about to replace.
         data::claim(&*self.disk, self.anchor.as_deref(), &self.charter()).ok();
         data::note_format(&*self.disk).ok();

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use scree_attack::Gang;
 use scree_base::NodeId;
-use scree_endpoint::{anchor_path, lock_anchor, lock_members_anchor};
+use scree_endpoint::{Folders, anchor_path, lock_anchor, lock_members_anchor};
 use scree_faults::Lines;
 use scree_log::{Disk, Folder};
 use scree_net::{Dual, EventLoop, Identity, Network, Tcp, TransportKind, Udp};
@@ -112,7 +112,7 @@ fn serve(
         };
         Ok([disk, anchor])
     };
-    let folders = (lock_folders(config)?, Arc::new(lock_folders) as _);
+    let folders = Folders::lock(config, lock_folders)?;
     if is_member {
         let is_isolated = move || board.get(Gauge::Isolated) != 0;
         return scree_endpoint::run_member(config, identity, network, courier, folders, is_isolated, on_ready);

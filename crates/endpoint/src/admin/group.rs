@@ -22,17 +22,19 @@ const NO_LEADER: &str = "this endpoint leads no group";
 
 type Site<R> = State<(Arc<Driver<R>>, Arc<Hosted>)>;
 
-/// Those for the site as a whole. The driver is `main`'s.
-pub fn site_routes<R: Role, S>(driver: Arc<Driver<R>>, hosted: Arc<Hosted>) -> Router<S> {
-    let excuse = async |State((_, hosted)): Site<R>, Path(name): Path<NodeId>| {
-        excused(name, member::excuse_everywhere(&hosted, name))
-    };
+/// For the site as a whole. The driver is `main`'s.
+pub fn handover_routes<R: Role, S>(driver: Arc<Driver<R>>, hosted: Arc<Hosted>) -> Router<S> {
     Router::new()
         .route("/group/handover", post(hand_over))
         .route("/group/handover/{name}", post(hand_over))
-        .route("/group/excuse/{name}", post(excuse))
         .route_layer(map_request(refuse_browsers))
         .with_state((driver, hosted))
+}
+
+/// For all streams that are open.
+pub fn excuse_route(hosted: Arc<Hosted>) -> Router {
+    let excuse = async move |Path(name): Path<NodeId>| excused(name, member::excuse_everywhere(&hosted, name));
+    Router::new().route("/group/excuse/{name}", post(excuse)).route_layer(map_request(refuse_browsers))
 }
 
 /// Those for one stream.

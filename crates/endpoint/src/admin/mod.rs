@@ -9,30 +9,29 @@ mod pace;
 mod page;
 mod relays;
 mod salvage;
+pub mod site;
 pub mod site_status;
 pub mod stream;
 
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Path, RawQuery, State};
+use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::Router;
 use scree_base::{Labels, NodeId};
 use scree_mesh::{Evidence, Exclusion, Survey};
-use scree_node::publisher::Publisher;
 use serde::Serialize;
 use tokio::sync::Mutex;
 use tokio_stream::{StreamExt, once};
 
 use self::relays::Places;
-use self::site_status::{site_metrics, site_status};
 use super::driver::{Driver, Role};
 use super::papers::Papers;
-use super::watch::{Health, Look, Status, Watch};
+use super::watch::{Status, Watch};
 use crate::hosted::Hosted;
 use crate::site::exclusions::Exclusions;
 
@@ -102,25 +101,11 @@ impl<R: Role> Admin<R> {
         Admin { watch, hosted, driver, exclusions, papers, places: Mutex::default() }
     }
 
-    pub fn routes(self, reloader: scree_node::reload::Handle) -> Router {
-        let (hosted, mains) = (self.hosted.clone(), self.hosted.main().routes.clone());
-        let front = if self.papers.charter().node.end() == NodeId::SENDER || hosted.has_several() {
-            page::routes().merge(intake::routes(move |is_closed| hosted.set_intakes_closed(is_closed)))
-        } else {
-            page::routes()
-        };
-        // Its answer costs nothing, and a balancer takes a late one for a failure. So it does not wait for viewers.
-        let watch = self.watch.clone();
-        let leads = get(async move || verdict(watch.claims_lead(), || "It does not lead.\n".to_owned()));
-        let listener = self.watch.clone();
-        let publisher = Publisher::new(reloader, Arc::new(move || listener.hears_far_end()));
-        let streams = stream::of_site(&self.hosted);
-        let routes = front
-            .route("/status", get(Self::status))
-            .route("/metrics", get(Self::metrics))
+    /// What needs `main` to be open. `mains` are that stream's own.
+    pub fn routes(self, mains: Router) -> Router {
+        page::routes()
             .route("/livez", get(Self::live))
             .route("/readyz", get(Self::ready))
-            .route("/healthz", get(Self::healthy))
             .route("/relays", get(Self::relays))
             .route("/relays/{name}", get(Self::relay))
             .route("/layout", get(Self::layout))
@@ -129,18 +114,9 @@ impl<R: Role> Admin<R> {
             .route("/labels", get(Self::labels))
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
-            .merge(group::site_routes(self.driver.clone(), self.hosted.clone()))
-            .with_state(Arc::new(self));
-        let routes = routes.merge(streams).fallback_service(mains.fallback(not_found));
-        pace::limit(routes.merge(membership::routes(publisher))).route("/leaderz", leads)
-    }
-
-    async fn status(State(admin): State<Arc<Self>>, query: RawQuery) -> Json<Status> {
-        Json(site_status(&admin.hosted, stream::look_of(query)).await)
-    }
-
-    async fn metrics(State(admin): State<Arc<Self>>) -> impl IntoResponse {
-        ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], site_metrics(&admin.hosted).await)
+            .merge(group::handover_routes(self.driver.clone(), self.hosted.clone()))
+            .with_state(Arc::new(self))
+            .fallback_service(mains.fallback(not_found))
     }
 
     async fn live(State(admin): State<Arc<Self>>) -> Response {
@@ -149,11 +125,6 @@ impl<R: Role> Admin<R> {
 
     async fn ready(State(admin): State<Arc<Self>>) -> Response {
         verdict(admin.watch.is_ready(), || words(&admin.watch.status()))
-    }
-
-    async fn healthy(State(admin): State<Arc<Self>>) -> Response {
-        let status = site_status(&admin.hosted, Look::Unshown).await;
-        verdict(status.summary.health < Health::Critical, || words(&status))
     }
 
     /// One JSON list, written in parts since it has no bound.

@@ -3,8 +3,10 @@
 
 use futures_util::future::join_all;
 
+use crate::call_error::CallError;
 use crate::hosted::{Hosted, Slot};
 use crate::known_streams::{DIFFER, LEFT_OUT};
+use crate::papers::Papers;
 use crate::watch::{Families, Finding, Health, Look, Status, StreamSummary, Summary, critical};
 
 /// The reasons which say that some stream is beyond what the status sees.
@@ -14,17 +16,18 @@ const NOT_OPEN: &str = "stream_not_open";
 const OF_THE_MESH: [&str; 3] = ["no_path", "no_neighbours", "not_understood"];
 
 /// `main`'s status, with the findings of all. All are asked at once, so it takes no longer than one.
-pub async fn site_status(hosted: &Hosted, look: Look) -> Status {
+pub async fn site_status(hosted: &Hosted, papers: &Papers, look: Look) -> Status {
     let others = &hosted.slots()[1..];
     let ask = async |slot: &Slot| Ok(slot.served()?.watch.look(look).await);
-    let (mut site, answers) = tokio::join!(hosted.main().watch.look(look), join_all(others.iter().map(ask)));
+    let (mains, answers) = tokio::join!(ask(&hosted.slots()[0]), join_all(others.iter().map(ask)));
+    let mut site = mains.unwrap_or_else(|error| Status::not_open(papers, not_open(&error), matches!(look, Look::Fresh)));
     site.summary.main_health = hosted.has_several().then_some(site.summary.health);
     let mains = site.summary.findings.clone();
     for (Slot { name, .. }, answer) in others.iter().zip(answers) {
         match answer {
             Ok(status) => add_stream(&mut site.summary, &mains, name, status),
-            Err::<_, crate::call_error::CallError>(error) => {
-                site.summary.insert(critical(NOT_OPEN, format!("Replace no disk, since {error}.")));
+            Err::<_, CallError>(error) => {
+                site.summary.insert(not_open(&error));
                 site.summary.streams.insert(name.clone(), StreamSummary::not_open());
                 site.summary.group.iter_mut().for_each(|group| group.include(None));
             }
@@ -35,9 +38,12 @@ pub async fn site_status(hosted: &Hosted, look: Look) -> Status {
 }
 
 /// In Prometheus's text format.
-pub async fn site_metrics(hosted: &Hosted) -> String {
-    let (site, mut families) = (site_status(hosted, Look::Unshown).await, Families::default());
-    hosted.main().watch.add_metrics(&site, &mut families);
+pub async fn site_metrics(hosted: &Hosted, papers: &Papers) -> String {
+    let (site, mut families) = (site_status(hosted, papers, Look::Unshown).await, Families::default());
+    match hosted.main() {
+        Ok(main) => main.watch.add_metrics(&site, &mut families),
+        Err(_) => families.add_health(Health::Critical),
+    }
     for slot in &hosted.slots()[1..] {
         families.begin_stream(&slot.name);
         match slot.served() {
@@ -46,6 +52,10 @@ pub async fn site_metrics(hosted: &Hosted) -> String {
         }
     }
     families.encode()
+}
+
+fn not_open(error: &CallError) -> Finding {
+    critical(NOT_OPEN, format!("Replace no disk, since {error}."))
 }
 
 fn add_stream(site: &mut Summary, mains: &[Finding], name: &str, status: Status) {

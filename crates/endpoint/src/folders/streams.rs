@@ -3,15 +3,21 @@
 //! Their folders lie inside `main`'s, so whatever is done to a disk as a whole is done to all streams.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
-use itertools::Itertools;
 use scree_node::layout::{stream_folder, stream_of};
 use scree_node::{Config, EndpointConfig, StreamFile, folder, key_file};
 use scree_stream::{MAIN, Settings};
 
 use super::data::anchor_path;
+
+const USUAL_FOLDERS_GAP: Duration = Duration::from_secs(2);
 
 /// The config as it would be if the stream `name` were the site's only one.
 pub fn stream_config(config: &Config, name: &str) -> Result<Config> {
@@ -40,6 +46,24 @@ pub fn usual_folders(config: &Config, name: &str) -> Result<[PathBuf; 2]> {
     Ok([stream_folder(&config.endpoint()?.data, name), stream_folder(&anchor_path(config)?, name)])
 }
 
+/// Makes those, by which a later start knows of the stream, and puts them back if they are removed. That is done on a
+/// thread of its own, since they lie on `main`'s disks, which may hang while the stream's own work.
+pub fn keep_usual_folders(folders: [PathBuf; 2]) -> io::Result<()> {
+    let (made, first_round) = mpsc::channel();
+    thread::Builder::new().name("folders".into()).spawn(move || {
+        loop {
+            for folder in &folders {
+                let sync = |()| File::open(folder.join(".."))?.sync_all();
+                DirBuilder::new().mode(0o700).create(folder).and_then(sync).ok();
+            }
+            made.send(()).ok();
+            thread::sleep(USUAL_FOLDERS_GAP);
+        }
+    })?;
+    first_round.recv_timeout(USUAL_FOLDERS_GAP).ok();
+    Ok(())
+}
+
 /// Those that have a folder at this site, and that the config leaves out.
 pub fn left_out_streams(config: &Config) -> Result<BTreeSet<String>> {
     left_out_among(config, folder::list(&config.endpoint()?.data)?)
@@ -60,15 +84,4 @@ pub fn cannot_open(endpoint: &EndpointConfig) -> String {
         None => " (the folders stream-* in it are other streams', and must stay)",
     };
     format!("cannot open the log in {}{scope}", endpoint.data.display())
-}
-
-/// Has each command that the words advise name the stream, since it would otherwise mean `main`, or all.
-pub fn advice_for(name: &str, words: &str) -> String {
-    let takes_stream = |code: &str| {
-        let command = code.strip_prefix("scree ").and_then(|rest| rest.split(' ').next());
-        command.is_some_and(|it| {
-            ["confirm", "drain", "offsets", "reinstate", "reset-reader", "salvage", "vouch"].contains(&it)
-        })
-    };
-    words.split('`').map(|it| if takes_stream(it) { format!("{it} --stream {name}") } else { it.to_owned() }).join("`")
 }

@@ -1,6 +1,7 @@
 //! The gRPC API. It only translates for the clients' sessions, which hold all of the logic.
 
 mod attributes;
+pub mod health;
 mod receiver;
 mod sender;
 
@@ -11,6 +12,8 @@ use futures_util::stream::{BoxStream, Stream, StreamExt};
 use scree_api::KEEPALIVE_HEADER;
 use scree_api::v1::receiver_server::ReceiverServer;
 use scree_api::v1::sender_server::SenderServer;
+use scree_node::process::advice_for;
+use scree_stream::MAIN;
 use tonic::service::Routes;
 use tonic::{Code, Request, Status};
 
@@ -68,6 +71,15 @@ fn in_stream(
 ) -> Result<(Rights, Allowance), CallError> {
     let name = &*hosted.named(name)?.name;
     Ok((rights.in_stream(name), allowance.in_stream(hosted.has_several().then_some(name))))
+}
+
+/// The commands that the words advise would otherwise mean `main`.
+fn advise(stream: &str, words: String) -> String {
+    if stream.is_empty() || stream == MAIN { words } else { advice_for(stream, &words) }
+}
+
+fn in_words_of(stream: &str) -> impl Fn(CallError) -> Status {
+    |error| CallError { detail: advise(stream, error.detail), ..error }.into()
 }
 
 fn wants_keepalives<T>(request: &Request<T>) -> bool {

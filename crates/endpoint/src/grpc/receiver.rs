@@ -15,7 +15,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
 
-use super::{attributes, caller, in_stream, keep_alive, rights, wants_keepalives};
+use super::{advise, attributes, caller, in_stream, in_words_of, keep_alive, rights, wants_keepalives};
 use crate::hosted::Hosted;
 use crate::receiving::liveness::Heartbeat;
 use crate::receiving::locate::{Location, Start, locate};
@@ -34,7 +34,8 @@ impl receiver_server::Receiver for Api {
         let name = request.get_ref().stream.clone();
         let (rights, allowance) = in_stream(caller(&request), &self.0, &name)?;
         let seat = allowance.read_seat()?;
-        let events = read::open(self.0.receiving(&name)?, rights, decode_read(request.into_inner())?).await?;
+        let events = read::open(self.0.receiving(&name)?, rights, decode_read(request.into_inner())?).await;
+        let (events, stream) = (events.map_err(in_words_of(&name))?, name.clone());
         let mut lease = (String::new(), 0);
         let responses = ReceiverStream::new(events).flat_map(move |event| {
             let _seat = &seat;
@@ -48,7 +49,7 @@ impl receiver_server::Receiver for Api {
                 _ => None,
             };
             let response =
-                event.map_err(Status::from).and_then(encode_event).map(|it| add_token(it, &lease.0, lease.1));
+                event.map_err(in_words_of(&stream)).and_then(encode_event).map(|it| add_token(it, &lease.0, lease.1));
             stream::iter(end.map(Ok).into_iter().chain([response]))
         });
         let mut response = Response::new(
@@ -65,7 +66,7 @@ impl receiver_server::Receiver for Api {
         self.0
             .receiving(&stream)?
             .confirm(&rights, Confirmation { reader, position, after, token, is_done_earlier: done_earlier })
-            .await?;
+            .await.map_err(in_words_of(&stream))?;
         Ok(Response::new(ConfirmResponse { stream }))
     }
 
@@ -75,13 +76,13 @@ impl receiver_server::Receiver for Api {
     ) -> Result<Response<ResetReaderResponse>, Status> {
         let (rights, ResetReaderRequest { reader, stream }) =
             (rights(&request, &request.get_ref().stream), request.into_inner());
-        let notice = self.0.receiving(&stream)?.reset_reader(&rights, &reader).await?;
-        Ok(Response::new(ResetReaderResponse { notice, stream }))
+        let notice = self.0.receiving(&stream)?.reset_reader(&rights, &reader).await.map_err(in_words_of(&stream))?;
+        Ok(Response::new(ResetReaderResponse { notice: advise(&stream, notice), stream }))
     }
 
     async fn describe(&self, request: Request<DescribeRequest>) -> Result<Response<DescribeResponse>, Status> {
         let (rights, DescribeRequest { stream }) = (rights(&request, &request.get_ref().stream), request.into_inner());
-        let (first_position, end_position) = self.0.receiving(&stream)?.kept_positions(&rights).await?.into_inner();
+        let (first_position, end_position) = self.0.receiving(&stream)?.kept_positions(&rights).await.map_err(in_words_of(&stream))?.into_inner();
         Ok(Response::new(DescribeResponse { first_position, end_position, stream }))
     }
 
@@ -94,7 +95,7 @@ impl receiver_server::Receiver for Api {
             v1::locate_request::Start::Unspecified => return Err(Status::invalid_argument("`start` is not set")),
         };
         let Location { position, after, accepted_unix_us, is_held_back } =
-            locate(self.0.receiving(stream)?, &rights(&request, stream), start, reader, allow_behind).await?;
+            locate(self.0.receiving(stream)?, &rights(&request, stream), start, reader, allow_behind).await.map_err(in_words_of(stream))?;
         Ok(Response::new(LocateResponse {
             from_position: position,
             after: after.map(|Seen { position, digest }| v1::Mark { position, digest: digest.0.to_vec().into() }),
@@ -107,7 +108,7 @@ impl receiver_server::Receiver for Api {
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollResponse>, Status> {
         let (arrived_at, PollRequest { heartbeat, reader, stream }) = (Instant::now(), request.get_ref());
         let (heartbeat, confirmed_through, is_leased) =
-            self.0.receiving(stream)?.poll(&rights(&request, stream), *heartbeat, reader).await?;
+            self.0.receiving(stream)?.poll(&rights(&request, stream), *heartbeat, reader).await.map_err(in_words_of(stream))?;
         Ok(Response::new(PollResponse {
             heartbeat: heartbeat.map(|it| encode_heartbeat(it, arrived_at)),
             confirmed_through,

@@ -11,7 +11,7 @@ use scree_api::v1::{self, SubmitRequest, SubmitResponse};
 use scree_stream::{Bookmark, MAIN, Placement, Reason, Refusal};
 use tonic::{Status, Streaming};
 
-use super::{attributes, caller, in_stream, keep_alive, wants_keepalives};
+use super::{advise, attributes, caller, in_stream, in_words_of, keep_alive, wants_keepalives};
 use crate::access::{Right, Rights};
 use crate::call_error::{CallError, Cause};
 use crate::hosted::Hosted;
@@ -74,7 +74,10 @@ fn open(
     let seat = caller.0.has_any(Right::Submit("")).then(|| caller.1.submit_seat()).transpose()?;
     let encode = move |response: Result<_, CallError>| {
         let _seat = &seat;
-        Ok(encode_response(response?, bookmark_suffix(&chosen)))
+        let name = chosen.get().map_or("", String::as_str);
+        let mut response = encode_response(response.map_err(in_words_of(name))?, bookmark_suffix(&chosen));
+        response.refusal.iter_mut().for_each(|it| it.detail = advise(name, std::mem::take(&mut it.detail)));
+        Ok(response)
     };
     Ok(Call::open(service, caller, requests.boxed())?.map(encode).boxed())
 }

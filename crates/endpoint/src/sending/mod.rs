@@ -99,14 +99,15 @@ impl Driven for Sending {
 }
 
 /// Says whether there is one. It is logged a round trip before the anchors forget it, so no crash can hide it.
-fn log_loss(sender: &Sender) -> bool {
+fn log_loss(sender: &Sender, stream: Option<&str>) -> bool {
     if !sender.has_given_up_messages() {
         return false;
     }
-    let report = sender.report();
+    let (report, option) = (sender.report(), stream.map(|name| format!(" --stream {name}")).unwrap_or_default());
     for span in report.rolled_back.iter() {
         tracing::warn!(
             reason = "rolled_back",
+            stream,
             "Neither data folder has positions {span} any more, and they will go to other messages. \
              What they held may have been saved and read. Producers must resend what was only accepted there."
         );
@@ -114,8 +115,9 @@ fn log_loss(sender: &Sender) -> bool {
     for span in report.unsaved_lost.iter() {
         tracing::warn!(
             reason = "unsaved_lost",
+            stream,
             "Positions {span} were written here and never saved, and have been given up. \
-             Producers must resend what was accepted there, unless `scree salvage` finds it."
+             Producers must resend what was accepted there, unless `scree salvage{option}` finds it."
         );
     }
     true

@@ -13,7 +13,7 @@ use super::roll_call::Roll;
 use crate::finding::Finding;
 use crate::leadership::member_at;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Group {
     pub leader: Option<NodeId>,
     pub term: u64,

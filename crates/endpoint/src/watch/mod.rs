@@ -8,7 +8,6 @@ mod condition;
 mod findings;
 mod fleet;
 mod group;
-mod health;
 mod members;
 mod membership;
 mod metrics;
@@ -27,20 +26,18 @@ use std::time::{Duration, Instant};
 
 use crate::access::Handles;
 use anyhow::Result;
-use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
 use scree_base::NodeId;
 use scree_log::Log;
 use scree_mesh::{MeshEndpoint, Survey};
 use scree_net::Handle;
 use scree_node::census::{Census, Turnout};
 use scree_node::expiry::unix_s;
+use scree_node::process::advice_for;
 use scree_node::{Config, reload};
 use scree_stream::{Endpoint, Report, State};
 use serde::Serialize;
 use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{MissedTickBehavior, timeout};
-use tonic::service::Routes;
-use tonic_health::pb::health_server::HealthServer;
 
 use self::findings::{Ages, Facts};
 pub use self::findings::{Finding, Health, critical, warning};
@@ -54,9 +51,8 @@ use self::summary::Routing;
 pub use self::summary::{Second, StreamSummary, Summary};
 use self::verdict::Evidence;
 pub use self::verdict::VERDICT_WAIT_MAX;
-pub use self::watched::{Look, Watched};
+pub use self::watched::{Claim, Look, Watched};
 use super::driver::{Driver, Role};
-use super::folders::streams::advice_for;
 use super::kafka::Crowding;
 use super::lag::Arrivals;
 use super::leadership::Lead;
@@ -88,8 +84,6 @@ pub struct Watch<R> {
     has_fast_router: bool,
     /// Its name, unless it is `main`.
     further_stream: Option<String>,
-    /// Those that a client has any use for at this site.
-    grpc_services: &'static [&'static str],
     readers: BTreeSet<String>,
     census: tokio::sync::Mutex<Census>,
     kafka: Option<scree_node::KafkaConfig>,
@@ -177,28 +171,10 @@ impl<R: Role> Watch<R> {
             probe: Probe::start(log, endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
             further_stream: endpoint.stream.declaration.as_ref().map(|it| it.name.clone()),
-            grpc_services: match config.node.end() {
-                _ if !endpoint.streams.is_empty() => &[sender_server::SERVICE_NAME, receiver_server::SERVICE_NAME],
-                NodeId::SENDER => &[sender_server::SERVICE_NAME],
-                _ => &[receiver_server::SERVICE_NAME],
-            },
             census: Census::new(reloader.clone()).into(),
             reloader,
             samples,
         }))
-    }
-
-    /// Adds health, and reflection in both the versions that clients ask for.
-    pub fn add_grpc_services(self: &Arc<Self>, api: Routes) -> Result<Routes> {
-        let reflection = || {
-            let builder = tonic_reflection::server::Builder::configure()
-                .register_encoded_file_descriptor_set(DESCRIPTORS)
-                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
-                .with_service_name(tonic_health::pb::health_server::SERVICE_NAME);
-            self.grpc_services.iter().fold(builder, |builder, &name| builder.with_service_name(name))
-        };
-        let health = HealthServer::new(health::Service(self.clone()));
-        Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
     }
 
     pub async fn run(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>, clients: Handles) {

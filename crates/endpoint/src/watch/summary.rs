@@ -14,6 +14,7 @@ use super::group::Group;
 use super::spares::DisjointPaths;
 use crate::gauge::Window;
 use crate::lag::ReaderLag;
+use crate::papers::Papers;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -115,6 +116,34 @@ impl Summary {
     pub fn insert(&mut self, finding: Finding) {
         self.health = self.health.max(finding.health);
         self.findings.insert(self.findings.partition_point(|known| known.health >= finding.health), finding);
+    }
+}
+
+impl super::Status {
+    /// For a site whose `main` is not open. A member then knows of no leader.
+    pub fn not_open(papers: &Papers, finding: Finding, fresh: bool) -> super::Status {
+        let charter = papers.charter();
+        let summary = Summary {
+            node: charter.node,
+            health: finding.health,
+            findings: vec![finding],
+            fresh,
+            group: charter.is_group(charter.node).then(Group::default),
+            last_second: Second::default(),
+            window: None,
+            intake_closed: false,
+            readers: Vec::new(),
+            routing: None,
+            labels: Labels::default(),
+            disjoint_paths: None,
+            fleet: Turnout::default(),
+            disk_free_bytes: None,
+            charter_serial: charter.edition.serial,
+            first_expiry: papers.first_expiry(),
+            streams: BTreeMap::new(),
+            main_health: None,
+        };
+        super::Status { summary, report: scree_stream::Report::default() }
     }
 }
 

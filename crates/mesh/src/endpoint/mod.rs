@@ -87,6 +87,8 @@ pub struct MeshEndpoint {
     heard_at: Instant,
     /// When a packet last came that it had signed, and that did not open.
     misheard_at: Instant,
+    /// The far end has addressed a twin, and not this incarnation.
+    has_been_passed_over: bool,
     /// When each of a member's lines last brought a frame.
     frames_at: BTreeMap<Line, Instant>,
 
@@ -178,6 +180,7 @@ impl MeshEndpoint {
             presence: Presence::new(Instant::START, incarnation),
             heard_at: Instant::START,
             misheard_at: Instant::START,
+            has_been_passed_over: false,
             frames_at: BTreeMap::new(),
             outbox: Outbox::default(),
             narrowing: Narrowing::default(),
@@ -253,6 +256,11 @@ impl MeshEndpoint {
             self.acks.handle_status_change();
             scree_base::stamp!("status {}", self.status.version);
         }
+    }
+
+    /// Whether the far end has ever been in session with another machine beside this one.
+    pub fn has_been_passed_over(&self) -> bool {
+        self.has_been_passed_over
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

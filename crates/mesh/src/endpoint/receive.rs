@@ -94,6 +94,7 @@ impl MeshEndpoint {
             self.exclude(relay, now + TOLD_TERM_MAX.min(Duration::from_secs(left_s.into())));
         }
         if self.is_passed_over(&envelope) {
+            self.has_been_passed_over = true;
             self.handle_status(now, incarnation, envelope.status.clone());
         } else if let Some(assembly) = self.inbox.admit((incarnation, envelope.address.ticket()), partner) {
             // Relays can dole out what they have hoarded for any length of time, also of an incarnation that is over.

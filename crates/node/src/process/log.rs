@@ -98,7 +98,7 @@ struct Line;
 
 impl Write for Line {
     fn write(&mut self, event: &[u8]) -> io::Result<usize> {
-        let line = printable(&String::from_utf8_lossy(event.trim_ascii_end())) + "\n";
+        let line = super::advice::for_this_thread(printable(&String::from_utf8_lossy(event.trim_ascii_end()))) + "\n";
         write_or_queue(line.as_bytes(), WAITING_BYTES_MAX);
         Ok(event.len())
     }

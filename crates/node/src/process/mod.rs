@@ -1,5 +1,6 @@
 //! What every node does to its own process before it starts.
 
+mod advice;
 mod log;
 
 use std::io::Read;
@@ -15,6 +16,7 @@ use anyhow::{Error, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 
+pub use self::advice::{advice_for, dedicate_thread};
 pub use self::log::{last_words, log_to_stderr, printable};
 
 /// Gets a byte for each SIGHUP from the very start, so that none is lost while a node is still reading its files.

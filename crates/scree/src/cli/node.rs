@@ -1,11 +1,10 @@
 //! `scree sender`, `scree receiver` and `scree relay`
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::NodeId;
-use scree_endpoint::lock_members_folders;
+use scree_endpoint::{Folders, lock_folders, lock_members_folders};
 use scree_mesh::Relay;
 use scree_net::{Dual, EventLoop, Identity, Network, Tcp, TransportKind, Udp};
 use scree_node::Config;
@@ -41,20 +40,19 @@ impl Node {
         let config = self.prepare(|node| node.end() == role)?;
         let identity = scree_node::catch_up::identity(&config)?;
         config.endpoint()?.check_exposure()?;
-        // Before any port, so that a second process on the same folder is told just that.
         if scree_endpoint::starts_as_member(&config, &identity) {
-            let folders = (lock_members_folders(&config)?, Arc::new(lock_members_folders) as _);
+            let folders = Folders::lock(&config, lock_members_folders)?;
             let (network, courier) = self.network(&config, &identity)?;
             return scree_endpoint::run_member(&config, identity, network, courier, folders, || false, || {});
         }
-        let folders = scree_endpoint::lock_folders(&config)?;
+        let folders = Folders::lock(&config, lock_folders)?;
         let (network, courier) = self.network(&config, &identity)?;
         scree_endpoint::run_endpoint(
             &config,
             identity,
             network,
             courier,
-            (folders, Arc::new(scree_endpoint::lock_folders)),
+            folders,
             || {},
         )
     }

@@ -1,6 +1,6 @@
 //! What befalls one stream stops no other.
 
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::{fs, thread};
 
 use scree_net::Tcp;
@@ -205,7 +205,7 @@ fn a_disk_that_hangs_at_the_start_holds_up_no_other_stream() {
         scree_endpoint::lock_folders(config)
     };
     thread::spawn(move || {
-        let (identity, folders) = (config.identity()?, (lock_folders(&config)?, Arc::new(lock_folders) as _));
+        let (identity, folders) = (config.identity()?, scree_endpoint::Folders::lock(&config, lock_folders)?);
         let mut wire = Tcp::new(config.listen()?, &identity)?;
         let courier = Courier::beside(&mut wire, config.listen, Direct)?;
         scree_endpoint::run_endpoint(&config, identity, wire, courier, folders, || ready.send(()).unwrap())

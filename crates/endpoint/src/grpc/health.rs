@@ -1,0 +1,102 @@
+//! gRPC's health and reflection. Each answer is worked out as it is given, so that no hung thread can leave one standing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::stream::{self, BoxStream, StreamExt};
+use scree_api::LEADER_SERVICE;
+use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
+use scree_base::NodeId;
+use tokio::time::{sleep, timeout};
+use tonic::service::Routes;
+use tonic::{Request, Response, Status};
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_server::{self, Health, HealthServer};
+use tonic_health::pb::{FILE_DESCRIPTOR_SET, HealthCheckRequest, HealthCheckResponse};
+
+use crate::hosted::Hosted;
+use crate::watch::Claim;
+
+/// A thread that hangs sends no news.
+const LOOK_GAP: Duration = Duration::from_secs(1);
+
+/// `main` speaks for the site.
+#[derive(Clone)]
+struct Service {
+    hosted: Arc<Hosted>,
+    is_member: bool,
+    /// Those that a client has any use for at this site.
+    names: &'static [&'static str],
+}
+
+/// Reflection comes in both the versions that clients ask for.
+pub fn add_to(api: Routes, hosted: Arc<Hosted>, node: NodeId, is_member: bool) -> Result<Routes> {
+    let names: &[_] = match node.end() {
+        _ if hosted.has_several() => &[sender_server::SERVICE_NAME, receiver_server::SERVICE_NAME],
+        NodeId::SENDER => &[sender_server::SERVICE_NAME],
+        _ => &[receiver_server::SERVICE_NAME],
+    };
+    let reflection = || {
+        let builder = tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTORS)
+            .register_encoded_file_descriptor_set(FILE_DESCRIPTOR_SET)
+            .with_service_name(health_server::SERVICE_NAME);
+        names.iter().fold(builder, |builder, &name| builder.with_service_name(name))
+    };
+    let health = HealthServer::new(Service { hosted, is_member, names });
+    Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
+}
+
+#[tonic::async_trait]
+impl Health for Service {
+    type WatchStream = BoxStream<'static, Result<HealthCheckResponse, Status>>;
+
+    async fn check(&self, request: Request<HealthCheckRequest>) -> Result<Response<HealthCheckResponse>, Status> {
+        Ok(Response::new(answer(self.test_for(request)?(self))))
+    }
+
+    async fn watch(&self, request: Request<HealthCheckRequest>) -> Result<Response<Self::WatchStream>, Status> {
+        let test = self.test_for(request)?;
+        let changes = stream::unfold((self.clone(), None), move |(service, last)| async move {
+            loop {
+                let lead = service.hosted.main().ok().map(|main| main.watch.subscribe());
+                match (test(&service), lead) {
+                    (new, _) if Some(new) != last => return Some((Ok(answer(new)), (service, Some(new)))),
+                    (_, Some(mut lead)) => drop(timeout(LOOK_GAP, lead.changed()).await),
+                    (_, None) => sleep(LOOK_GAP).await,
+                }
+            }
+        });
+        Ok(Response::new(changes.boxed()))
+    }
+}
+
+impl Service {
+    /// Neither takes the stream's lock, since anybody may ask.
+    fn test_for(&self, request: Request<HealthCheckRequest>) -> Result<fn(&Service) -> ServingStatus, Status> {
+        match request.get_ref().service.as_str() {
+            LEADER_SERVICE => Ok(Service::claim),
+            name if name.is_empty() || self.names.contains(&name) => Ok(Service::readiness),
+            _ => Err(Status::not_found("service not registered")),
+        }
+    }
+
+    fn claim(&self) -> ServingStatus {
+        let without_main = if self.is_member { Claim::Follows } else { Claim::LastResort };
+        match self.hosted.main().map_or(without_main, |main| main.watch.claim()) {
+            Claim::Leads => ServingStatus::Serving,
+            Claim::LastResort => ServingStatus::Unknown,
+            Claim::Follows => ServingStatus::NotServing,
+        }
+    }
+
+    fn readiness(&self) -> ServingStatus {
+        let is_serving = self.hosted.main().is_ok_and(|main| main.watch.is_serving());
+        if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing }
+    }
+}
+
+fn answer(status: ServingStatus) -> HealthCheckResponse {
+    HealthCheckResponse { status: status.into() }
+}
