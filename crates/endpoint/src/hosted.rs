@@ -147,9 +147,14 @@ impl Service {
 
 impl Hosted {
     /// No stream is open yet. Also gives those that can be opened, `main` first.
-    pub fn plan(config: &Config, identity: &Identity, known: Arc<KnownStreams>) -> Result<(Hosted, Carrier, Vec<Planned>)> {
+    pub fn plan(
+        config: &Config,
+        identity: &Identity,
+        known: Arc<KnownStreams>,
+    ) -> Result<(Hosted, Carrier, Vec<Planned>)> {
         let (mut slots, mut numbered) = (vec![Slot::new(MAIN)], vec![0]);
-        let main = Planned { slot: 0, config: config.clone(), port: Port::main_among(known.count()), usual_folders: None };
+        let main =
+            Planned { slot: 0, config: config.clone(), port: Port::main_among(known.count()), usual_folders: None };
         let (mut carrier, mut planned) = (Carrier::default(), vec![main]);
         for name in config.endpoint()?.streams.keys() {
             let slot = Slot::new(name);

@@ -115,7 +115,8 @@ fn serve(
     })?;
     site::mesh::release_once_informed(&reloader, mesh.handle(), tenant.peers.clone())?;
 
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("watch").enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("watch").enable_all().build()?;
     let for_clients = (papers.access.clone(), Guests::of_api(node.end(), hosted.has_several()));
     let ((entrance, api), (threads, client_threads)) = (channel(None), channel(None));
     let budget = Arc::<service::Budget>::default();
@@ -148,10 +149,22 @@ fn serve(
         }
     })?;
     let api = grpc::health::add_to(grpc::services(hosted.clone()), hosted.clone(), node, is_member)?;
-    let clients = service::start(endpoint.api, ("clients", CLIENT_THREADS), for_clients, |listener| {
-        entrance.send_replace(Some(listener.admitted.clone()));
-        service::grpc(listener, api, budget)
-    })?;
+    let clients = service::start(
+        endpoint.api,
+        (
+            "clients",
+            if node.end() == scree_base::NodeId::SENDER {
+                <sending::Sending as driver::Role>::CLIENT_THREADS
+            } else {
+                <receiving::Receiving as driver::Role>::CLIENT_THREADS
+            },
+        ),
+        for_clients,
+        |listener| {
+            entrance.send_replace(Some(listener.admitted.clone()));
+            service::grpc(listener, api, budget)
+        },
+    )?;
     threads.send_replace(Some(clients.handles()));
     let scheme = if papers.access.is_some() { "https" } else { "http" };
     tracing::info!(api = %endpoint.api, admin = %format_args!("{scheme}://{}", endpoint.admin), "serving");

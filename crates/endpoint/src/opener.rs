@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Error, Result};
 use axum::Router;
 use scree_log::Disk;
-use scree_mesh::MeshEndpoint;
-use scree_net::{Clock, Handle};
+use scree_net::Clock;
 use scree_node::process::{self, advice_for};
-use scree_node::{Config, reload};
+use scree_node::reload;
 use scree_stream::{MAIN, Receiver, Sender};
 use tokio::sync::watch;
 use tracing::{Instrument, Span};
@@ -54,6 +53,8 @@ pub struct Opener {
     pub runtime: tokio::runtime::Handle,
 }
 
+/// A data folder and an anchor.
+type Disks = [Arc<dyn Disk>; 2];
 /// Is dropped once a stream has opened, or has failed for the first time.
 type Untried = Option<mpsc::Sender<()>>;
 
@@ -132,19 +133,25 @@ impl Opener {
         };
         let (front_end, crowding) = kafka.as_ref().map(|it| (it.front_end(), it.crowding())).unzip();
         let (driver, exclusions) = (stream.driver.clone(), self.premises.exclusions.clone());
-        let (reloader, crowding, log) = (self.reloader.clone(), crowding.unwrap_or_default(), stream.store.log().clone());
+        let (reloader, crowding, log) =
+            (self.reloader.clone(), crowding.unwrap_or_default(), stream.store.log().clone());
         let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader, crowding, log, config)?;
         let routes = admin::stream::routes(&stream, watch.clone(), papers.intake.clone(), front_end.clone());
         let site_routes = if *slot == 0 { self.serve_site(&driver, &watch, routes.clone())? } else { Router::new() };
         self.hosted.admit(*slot, Open { service, watch: watch.clone(), routes, site_routes });
-        self.run_watch(&stream, &watch, kafka_port.zip(kafka).map(|(port, kafka)| port.serve(kafka)).unwrap_or_default());
+        self.run_watch(
+            &stream,
+            &watch,
+            kafka_port.zip(kafka).map(|(port, kafka)| port.serve(kafka)).unwrap_or_default(),
+        );
         let Site { peers: Some(peers), mesh_endpoint, .. } = site else { return Ok(()) };
         let (node, papers, hosted) = (config.node, papers.clone(), self.hosted.clone());
-        Parts { node, papers, hosted, peers, driver, mesh_endpoint, exclusions, watch, front_end }.join(self.runtime.clone())
+        Parts { node, papers, hosted, peers, driver, mesh_endpoint, exclusions, watch, front_end }
+            .join(self.runtime.clone())
     }
 
     /// A further stream's data folder keeps to its floor.
-    fn take_folders(&self, stream: &Planned) -> Result<([Arc<dyn Disk>; 2], Papers, Option<Arc<Floor>>)> {
+    fn take_folders(&self, stream: &Planned) -> Result<(Disks, Papers, Option<Arc<Floor>>)> {
         let Premises { papers, folders, .. } = &self.premises;
         if let (0, Ok(folders)) = (stream.slot, folders) {
             return Ok((folders.clone(), papers.clone(), None));
@@ -159,7 +166,11 @@ impl Opener {
     /// What `main` does for the site as a whole. Gives its part of the admin address.
     fn serve_site<R: Role>(&self, driver: &Arc<Driver<R>>, watch: &Arc<Watch<R>>, own: Router) -> Result<Router> {
         let (hosted, Premises { papers, exclusions, .. }) = (self.hosted.clone(), &self.premises);
-        self.runtime.spawn(fence::leave_once_dismissed(driver.clone(), hosted.clone(), self.tenant.mesh_endpoint.clone()));
+        self.runtime.spawn(fence::leave_once_dismissed(
+            driver.clone(),
+            hosted.clone(),
+            self.tenant.mesh_endpoint.clone(),
+        ));
         if self.tenant.peers.is_some() {
             member::hand_over_before_termination(driver.clone(), hosted.clone(), self.runtime.clone())?;
         }
@@ -171,7 +182,9 @@ impl Opener {
         let (watch, hosted, mesh_endpoint) = (watch.clone(), self.hosted.clone(), self.tenant.mesh_endpoint.clone());
         let mut client_threads = self.client_threads.clone();
         let run = async move {
-            let Some(api) = client_threads.wait_for(Option::is_some).await.ok().and_then(|it| it.clone()) else { return };
+            let Some(api) = client_threads.wait_for(Option::is_some).await.ok().and_then(|it| it.clone()) else {
+                return;
+            };
             member::await_first_contact(&hosted).await;
             match watch.is_of_main() {
                 true => watch.run(mesh_endpoint, Handles([&kafka_threads.0[..], &api.0].concat().into())).await,

@@ -1,15 +1,18 @@
-//! A mesh of nothing but the two ends.
+//! A mesh of nothing but the two ends. Throughout the trial an end is named for its role, whichever site plays that.
 
 use std::net::SocketAddr;
 
 use scree_base::{Authority, Charter, NodeId, PublicKey, Seat, SecretKey, Topology, Verified};
 use scree_group::{Holder, Roster};
+use scree_stream::{Declaration, Role, Settings};
 
 const ENDS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
 
 #[derive(Clone)]
 pub struct Keys {
     pub root: PublicKey,
+    /// The site that sends.
+    from: NodeId,
     /// Whose they are, in a group.
     seat: usize,
     /// By end, and then by seat.
@@ -18,6 +21,10 @@ pub struct Keys {
 }
 
 impl Keys {
+    pub fn for_stream(settings: &Settings) -> Keys {
+        Keys::from_seeds(settings.site_of(Role::Sender), [vec![1], vec![2]])
+    }
+
     pub fn of(&self, end: NodeId) -> (&Verified<Charter>, SecretKey) {
         let (charter, key) = &self.papers[end.index()][self.seat];
         (charter, key.clone())
@@ -30,7 +37,7 @@ impl Keys {
     /// Gives that end a new key, and retires its old one.
     pub fn replace(&mut self, end: NodeId) {
         self.seeds[end.index()][0] += 2;
-        *self = Keys::from_seeds(self.seeds.clone());
+        *self = Keys::from_seeds(self.from, self.seeds.clone());
     }
 
     /// Gives each of these seats a new key. The end grows if it lacks them.
@@ -40,7 +47,7 @@ impl Keys {
             seeds.resize(seeds.len().max(seat + 1), 0);
             seeds[seat] = seed;
         }
-        *self = Keys::from_seeds(self.seeds.clone());
+        *self = Keys::from_seeds(self.from, self.seeds.clone());
     }
 
     /// `None` for a lone end.
@@ -48,7 +55,10 @@ impl Keys {
         let address = SocketAddr::from(([127, 0, 0, 1], 1));
         let papers = Some(&self.papers[end.index()]).filter(|papers| papers.len() > 1)?;
         let seats = papers.iter().map(|(_, key)| Holder { key: key.public().signing, address }).collect();
-        root_key().sign(Roster { end, serial: self.serial().into(), seats }).verify(&self.root).ok()
+        root_key()
+            .sign(Roster { end: site_of(end, self.from), serial: self.serial().into(), seats })
+            .verify(&self.root)
+            .ok()
     }
 
     /// Whether machines under these two sets of charters can open each other's packets.
@@ -60,27 +70,37 @@ impl Keys {
         *self.seeds.iter().flatten().max().expect("each end has a key")
     }
 
-    fn from_seeds(seeds: [Vec<u8>; 2]) -> Keys {
+    fn from_seeds(from: NodeId, seeds: [Vec<u8>; 2]) -> Keys {
         let root = root_key().public().signing;
         let keys = seeds.each_ref().map(|seeds| Vec::from_iter(seeds.iter().map(|&it| SecretKey::from_seed([it; 32]))));
         let topology = Topology { relays: 0, links: vec![(NodeId::SENDER, NodeId::RECEIVER)] };
-        let mut authority =
-            Authority::new(root_key(), topology, |end| keys[end.index()][0].public()).expect("it is valid");
+        let mut authority = Authority::new(root_key(), topology, |site| keys[site_of(site, from).index()][0].public())
+            .expect("it is valid");
         for (end, keys) in ENDS.into_iter().zip(&keys).filter(|(_, keys)| keys.len() > 1) {
             let further: Vec<Seat> = keys[1..].iter().map(|key| Seat { keys: key.public(), address: None }).collect();
-            authority = authority.with_group(end, &further, Vec::new()).expect("it has 3 or 5 seats");
+            authority = authority.with_group(site_of(end, from), &further, Vec::new()).expect("it has 3 or 5 seats");
         }
         let charter = |node| authority.charter(node).verify(&root).expect("it was just signed");
-        let of_end =
-            |end: NodeId| keys[end.index()].iter().zip(end.seats()).map(|(key, it)| (charter(it), key.clone()));
-        Keys { root, seat: 0, seeds, papers: ENDS.map(|end| of_end(end).collect()) }
+        let of_end = |end: NodeId| {
+            keys[end.index()].iter().zip(site_of(end, from).seats()).map(|(key, it)| (charter(it), key.clone()))
+        };
+        Keys { root, from, seat: 0, seeds, papers: ENDS.map(|end| of_end(end).collect()) }
     }
 }
 
 impl Default for Keys {
     fn default() -> Keys {
-        Keys::from_seeds([vec![1], vec![2]])
+        Keys::for_stream(&Settings::default())
     }
+}
+
+/// It is its own inverse.
+fn site_of(end: NodeId, from: NodeId) -> NodeId {
+    Role::of(end, NodeId::SENDER).site(from)
+}
+
+pub fn sign(declaration: Declaration) -> Verified<Declaration> {
+    root_key().sign(declaration).verify(&root_key().public().signing).expect("it was just signed")
 }
 
 fn root_key() -> SecretKey {

@@ -23,7 +23,7 @@ pub use channel::{Channel, Parcel, Weather};
 pub use host::{Host, Process, Role};
 pub use keys::Keys;
 pub use nemesis::copy_file;
-pub use plan::FIRST_SEED_WITH_PARITY;
+pub use plan::{FIRST_SEED_OF_FURTHER_STREAMS, FIRST_SEED_WITH_PARITY};
 pub use salvage::Salvager;
 pub use tally::Tally;
 pub use trial::run_trial;

@@ -1,21 +1,19 @@
 //! Both ends, the channel between them and their clients, on one clock.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use scree_base::{Instant, NodeId, decode};
 use scree_log::SimDisk;
 use scree_stream::wire::{ReceiverStatus, SenderStatus, Session};
-use scree_stream::{OpenError, Receiver, Report, Sender, Settings, State, found_keeping};
+use scree_stream::{OpenError, Receiver, Report, Sender, Settings, State};
 
 use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, check_copies, require};
+use crate::plan::found;
 use crate::{Channel, Dice, Host, Keys, Tally};
 
 pub const STEP: Duration = Duration::from_millis(5);
 pub const WAIT_MAX: Duration = Duration::from_secs(600);
-/// So few that a short run forgets names.
-pub const DATED_PRODUCERS_MAX: u32 = 3;
 
 pub struct World {
     pub now: Instant,
@@ -73,18 +71,13 @@ impl Site {
 impl World {
     /// A newly founded stream, with both ends running.
     pub fn new(seed: u64, settings: Settings, producers: usize) -> World {
-        let (mut dice, keys) = (Dice::seed_from_u64(seed), Keys::default());
+        let (mut dice, keys) = (Dice::seed_from_u64(seed), Keys::for_stream(&settings));
         let [sender_disk, receiver_disk] = [SimDisk::default(), SimDisk::default()];
-        found_keeping(
-            [Arc::new(sender_disk.clone()), Arc::new(receiver_disk.clone())],
-            dice.random(),
-            DATED_PRODUCERS_MAX,
-        )
-        .expect("they are new");
+        found([&sender_disk, &receiver_disk], &settings, &mut dice);
         let mut world = World {
             now: Instant::START,
             dice,
-            checker: Checker::new(keys.root, producers, settings.window_messages),
+            checker: Checker::new(keys.root, producers, &settings),
             keys,
             settings,
             sites: Vec::new(),

@@ -70,6 +70,14 @@ fn seeds_with_parity_pass() {
 }
 
 #[test]
+fn streams_beside_main_pass_in_both_directions() {
+    let total = Tally::of_seeds(100, |seed| run(scree_trial::FIRST_SEED_OF_FURTHER_STREAMS + seed));
+    for event in ["clones fenced", "foreign folders mistaken", "overrules", "receipts forged", "runs that pruned"] {
+        assert!(total.get(event) > 0, "{event}:\n{total}");
+    }
+}
+
+#[test]
 fn a_seed_replays() {
     assert_eq!(run(7), run(7));
 }

@@ -106,7 +106,7 @@ impl Lab {
             let text = |key: &str| exclusion[key].as_str().with_context(|| format!("an exclusion lacks its {key}"));
             let term_s =
                 exclusion["until"].as_f64().zip(exclusion["since"].as_f64()).map(|(until, since)| until - since);
-            let convicts = self.verifier().verify("evidence", &self.ask_sender(text("evidence")?)?)?;
+            let convicts = self.verifier().verify("evidence", &[], &self.ask_sender(text("evidence")?)?)?;
             clients.note(Event::Excluded { relay: text("relay")?.into(), term_s, convicts });
         }
         Ok(())

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::system::{self, ENDPOINTS, RECEIVER, SENDER, program, run, wait_until};
+use crate::system::{self, ENDPOINTS, FURTHER_STREAMS, MAIN, RECEIVER, SENDER, program, run, wait_until};
 
 pub const RELAYS: [&str; 4] = ["r0", "r1", "r2", "r3"];
 /// Ten for the mesh, and the rest for a second sender.
@@ -29,10 +29,11 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    pub fn init(dir: &Path) -> Result<Mesh> {
+    /// `streams` are as the topology has them.
+    pub fn init(dir: &Path, streams: &Value) -> Result<Mesh> {
         let links = [[SENDER, "r0"], ["r0", "r1"], ["r1", RECEIVER], [SENDER, "r2"], ["r2", "r3"], ["r3", RECEIVER]];
         let (topology, first_port) = (dir.join("topology.json"), free_ports());
-        fs::write(&topology, json!({"relays": RELAYS.len(), "links": links}).to_string())?;
+        fs::write(&topology, json!({"relays": RELAYS.len(), "links": links, "streams": streams}).to_string())?;
         let mut init = program("scree")?;
         init.args(["init", "--first-port", &first_port.to_string(), "--topology"]).arg(topology).arg("--dir").arg(dir);
         run(&mut init)?;
@@ -189,6 +190,9 @@ impl Mesh {
         for name in ["config.toml", "root.pub"] {
             fs::copy(self.path(peer, name), self.path(member, name))?;
         }
+        for file in self.further_streams(peer).map(|(name, ..)| format!("{name}.stream")) {
+            fs::copy(self.path(peer, &file), self.path(member, &file))?;
+        }
         let [listen, api, admin, for_peers] = free_addresses();
         let settings = [("node", member), ("listen", &listen), ("endpoint.api", &api), ("endpoint.admin", &admin)];
         settings.into_iter().try_for_each(|(key, value)| self.configure(member, key, value))?;
@@ -198,7 +202,12 @@ impl Mesh {
     /// Puts a dead endpoint's whole machine back, with its anchor. The witness's producers have no bookmarks.
     pub fn put_back(&self, copy: &str, node: &str) -> Result<()> {
         self.copy(copy, node)?;
-        if node == SENDER { self.reinstate(node, "--allow-plain-clients") } else { Ok(()) }
+        let mut sent = self.further_streams(node).chain([(MAIN, SENDER, "")]).filter(|(_, from, _)| *from == node);
+        sent.try_for_each(|(name, ..)| self.reinstate_in(name, node, "--allow-plain-clients"))
+    }
+
+    fn further_streams(&self, node: &str) -> impl Iterator<Item = (&'static str, &'static str, &'static str)> {
+        FURTHER_STREAMS.into_iter().filter(move |(name, ..)| self.path(node, &format!("{name}.stream")).exists())
     }
 
     /// Puts back only the data folder.
@@ -207,7 +216,16 @@ impl Mesh {
     }
 
     pub fn reinstate(&self, node: &str, order: &str) -> Result<()> {
-        run(program("scree")?.args(["reinstate", order, "--config"]).arg(self.path(node, "config.toml")))
+        self.reinstate_in(MAIN, node, order)
+    }
+
+    fn reinstate_in(&self, stream: &str, node: &str, order: &str) -> Result<()> {
+        let options = if stream == MAIN { &[][..] } else { &["--stream", stream] };
+        run(program("scree")?
+            .arg("reinstate")
+            .args(options)
+            .args([order, "--config"])
+            .arg(self.path(node, "config.toml")))
     }
 
     pub fn wipe(&self, node: &str) -> Result<()> {

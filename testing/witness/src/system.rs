@@ -11,6 +11,9 @@ use serde_json::Value;
 pub const SENDER: &str = "sender";
 pub const RECEIVER: &str = "receiver";
 pub const ENDPOINTS: [&str; 2] = [SENDER, RECEIVER];
+pub const MAIN: &str = "main";
+/// Those that some drills have beside it, each with the site that sends it and its class.
+pub const FURTHER_STREAMS: [(&str, &str, &str); 2] = [("history", SENDER, "bulk"), ("results", RECEIVER, "live")];
 /// Far longer than anything waited for should take, so that only a real stall reaches it.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 /// The warnings that the drills' attacks and clients cause on purpose. None is about a copy.
@@ -132,11 +135,15 @@ pub struct Verifier {
 
 impl Verifier {
     /// What `scree KIND verify` prints, if it takes the proof.
-    pub fn verify(&self, kind: &str, proof: &[u8]) -> Result<Option<String>> {
+    pub fn verify(&self, kind: &str, options: &[&str], proof: &[u8]) -> Result<Option<String>> {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, proof)?;
-        let output =
-            program("scree")?.args([kind, "verify", "--root-key"]).arg(&self.root_key).arg(file.path()).output()?;
+        let output = program("scree")?
+            .args([kind, "verify", "--root-key"])
+            .arg(&self.root_key)
+            .args(options)
+            .arg(file.path())
+            .output()?;
         Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned()))
     }
 }

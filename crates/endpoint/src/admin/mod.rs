@@ -15,13 +15,13 @@ pub mod stream;
 
 use std::sync::Arc;
 
+use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::Router;
 use scree_base::{Labels, NodeId};
 use scree_mesh::{Evidence, Exclusion, Survey};
 use serde::Serialize;

@@ -20,7 +20,8 @@ pub async fn site_status(hosted: &Hosted, papers: &Papers, look: Look) -> Status
     let others = &hosted.slots()[1..];
     let ask = async |slot: &Slot| Ok(slot.served()?.watch.look(look).await);
     let (mains, answers) = tokio::join!(ask(&hosted.slots()[0]), join_all(others.iter().map(ask)));
-    let mut site = mains.unwrap_or_else(|error| Status::not_open(papers, not_open(&error), matches!(look, Look::Fresh)));
+    let mut site =
+        mains.unwrap_or_else(|error| Status::not_open(papers, not_open(&error), matches!(look, Look::Fresh)));
     site.summary.main_health = hosted.has_several().then_some(site.summary.health);
     let mains = site.summary.findings.clone();
     for (Slot { name, .. }, answer) in others.iter().zip(answers) {

@@ -66,7 +66,8 @@ impl receiver_server::Receiver for Api {
         self.0
             .receiving(&stream)?
             .confirm(&rights, Confirmation { reader, position, after, token, is_done_earlier: done_earlier })
-            .await.map_err(in_words_of(&stream))?;
+            .await
+            .map_err(in_words_of(&stream))?;
         Ok(Response::new(ConfirmResponse { stream }))
     }
 
@@ -82,7 +83,8 @@ impl receiver_server::Receiver for Api {
 
     async fn describe(&self, request: Request<DescribeRequest>) -> Result<Response<DescribeResponse>, Status> {
         let (rights, DescribeRequest { stream }) = (rights(&request, &request.get_ref().stream), request.into_inner());
-        let (first_position, end_position) = self.0.receiving(&stream)?.kept_positions(&rights).await.map_err(in_words_of(&stream))?.into_inner();
+        let (first_position, end_position) =
+            self.0.receiving(&stream)?.kept_positions(&rights).await.map_err(in_words_of(&stream))?.into_inner();
         Ok(Response::new(DescribeResponse { first_position, end_position, stream }))
     }
 
@@ -95,7 +97,9 @@ impl receiver_server::Receiver for Api {
             v1::locate_request::Start::Unspecified => return Err(Status::invalid_argument("`start` is not set")),
         };
         let Location { position, after, accepted_unix_us, is_held_back } =
-            locate(self.0.receiving(stream)?, &rights(&request, stream), start, reader, allow_behind).await.map_err(in_words_of(stream))?;
+            locate(self.0.receiving(stream)?, &rights(&request, stream), start, reader, allow_behind)
+                .await
+                .map_err(in_words_of(stream))?;
         Ok(Response::new(LocateResponse {
             from_position: position,
             after: after.map(|Seen { position, digest }| v1::Mark { position, digest: digest.0.to_vec().into() }),
@@ -107,8 +111,12 @@ impl receiver_server::Receiver for Api {
 
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollResponse>, Status> {
         let (arrived_at, PollRequest { heartbeat, reader, stream }) = (Instant::now(), request.get_ref());
-        let (heartbeat, confirmed_through, is_leased) =
-            self.0.receiving(stream)?.poll(&rights(&request, stream), *heartbeat, reader).await.map_err(in_words_of(stream))?;
+        let (heartbeat, confirmed_through, is_leased) = self
+            .0
+            .receiving(stream)?
+            .poll(&rights(&request, stream), *heartbeat, reader)
+            .await
+            .map_err(in_words_of(stream))?;
         Ok(Response::new(PollResponse {
             heartbeat: heartbeat.map(|it| encode_heartbeat(it, arrived_at)),
             confirmed_through,

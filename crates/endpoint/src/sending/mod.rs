@@ -93,7 +93,7 @@ impl Driven for Sending {
         while let Some((producer, answer)) = sender.poll_answer() {
             self.switchboard.announce(producer, &answer);
         }
-        self.has_logged_loss = self.has_logged_loss || log_loss(sender);
+        self.has_logged_loss = self.has_logged_loss || log_loss(sender, self.leadership.stream.as_deref());
         self.gauge.handle_fill(now, sender.fill());
     }
 }

@@ -121,7 +121,7 @@ impl Summary {
 
 impl super::Status {
     /// For a site whose `main` is not open. A member then knows of no leader.
-    pub fn not_open(papers: &Papers, finding: Finding, fresh: bool) -> super::Status {
+    pub(crate) fn not_open(papers: &Papers, finding: Finding, fresh: bool) -> super::Status {
         let charter = papers.charter();
         let summary = Summary {
             node: charter.node,

@@ -12,9 +12,10 @@ thread_local! {
 pub fn advice_for(name: &str, words: &str) -> String {
     let takes_stream = |code: &str| {
         let command = code.strip_prefix("scree ").and_then(|rest| rest.split(' ').next());
-        !code.contains("--stream") && command.is_some_and(|it| {
-            ["confirm", "drain", "offsets", "reinstate", "reset-reader", "salvage", "scan", "vouch"].contains(&it)
-        })
+        !code.contains("--stream")
+            && command.is_some_and(|it| {
+                ["confirm", "drain", "offsets", "reinstate", "reset-reader", "salvage", "scan", "vouch"].contains(&it)
+            })
     };
     words.split('`').map(|it| if takes_stream(it) { format!("{it} --stream {name}") } else { it.to_owned() }).join("`")
 }

@@ -47,14 +47,7 @@ impl Node {
         }
         let folders = Folders::lock(&config, lock_folders)?;
         let (network, courier) = self.network(&config, &identity)?;
-        scree_endpoint::run_endpoint(
-            &config,
-            identity,
-            network,
-            courier,
-            folders,
-            || {},
-        )
+        scree_endpoint::run_endpoint(&config, identity, network, courier, folders, || {})
     }
 
     pub fn run_relay(self) -> Result<()> {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use scree_base::PublicKey;
-use scree_stream::{Answer, Horizon, Message, verify_receipt};
+use scree_stream::{Answer, Horizon, MAIN, Message, Settings, verify_receipt_of};
 
 use super::{TWIN_PREFIX, payload, producer_name};
 
@@ -27,6 +27,7 @@ pub(crate) use require;
 
 pub struct Checker {
     root: PublicKey,
+    stream_name: String,
     window: u64,
     producers: Vec<Producer>,
     /// Producer and seq, by position. The twins' messages are in `twin_stream`.
@@ -55,12 +56,13 @@ struct Producer {
 }
 
 impl Checker {
-    pub fn new(root: PublicKey, producers: usize, window: u64) -> Checker {
+    pub fn new(root: PublicKey, producers: usize, settings: &Settings) -> Checker {
         let producers = (0..producers).map(|_| Producer::default()).collect();
         let (twin_stream, twin_output) = Default::default();
         Checker {
             root,
-            window,
+            stream_name: settings.declaration.as_ref().map_or(MAIN, |it| &it.name).to_owned(),
+            window: settings.window_messages,
             producers,
             stream: Vec::new(),
             twin_stream,
@@ -224,7 +226,10 @@ impl Checker {
     fn check_receipt(&mut self, receipt: &Bytes) -> Result<u64, Violation> {
         if receipt.is_empty() || *receipt != self.receipt.0 {
             let invalid = |error| Violation { check: "invalid receipt", detail: format!("{error}") };
-            self.receipt = (receipt.clone(), verify_receipt(receipt, &self.root).map_err(invalid)?.mark.position);
+            self.receipt = (
+                receipt.clone(),
+                verify_receipt_of(&self.stream_name, receipt, &self.root).map_err(invalid)?.mark.position,
+            );
         }
         let position = self.receipt.1;
         require!(position <= self.signed, "saved early", "through {position}; the receiver signed {}", self.signed);

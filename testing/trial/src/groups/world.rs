@@ -1,17 +1,17 @@
 //! Two ends of any size, the channel between them, and clients that look for the leaders.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use scree_base::{Instant, NodeId};
 use scree_log::SimDisk;
-use scree_stream::{Machine, ReadIndex, Receiver, Report, Seated, Sender, Settings, State, found_keeping};
+use scree_stream::{Machine, ReadIndex, Receiver, Report, Seated, Sender, Settings, State};
 
 use super::end::{End, Leader};
 use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, check_copies, require};
-use crate::world::{DATED_PRODUCERS_MAX, STEP, WAIT_MAX, signed_by};
+use crate::plan::found;
+use crate::world::{STEP, WAIT_MAX, signed_by};
 use crate::{Channel, Dice, Keys, Process, Role, Tally};
 
 /// The chance, in each step, that clients try another machine that claims to lead.
@@ -58,16 +58,15 @@ struct Call {
 impl World {
     /// A newly founded stream, with all machines running. `seats` are the sender's and the receiver's.
     pub fn new(seed: u64, seats: [usize; 2], settings: Settings, producers: usize) -> World {
-        let (mut dice, mut keys) = (Dice::seed_from_u64(seed), Keys::default());
+        let (mut dice, mut keys) = (Dice::seed_from_u64(seed), Keys::for_stream(&settings));
         keys.seat_anew(NodeId::SENDER, 1..seats[0]);
         keys.seat_anew(NodeId::RECEIVER, 1..seats[1]);
         let [senders_disk, receivers_disk] = [SimDisk::default(), SimDisk::default()];
-        let disks = [Arc::new(senders_disk.clone()) as _, Arc::new(receivers_disk.clone()) as _];
-        found_keeping(disks, dice.random(), DATED_PRODUCERS_MAX).expect("they are new");
+        found([&senders_disk, &receivers_disk], &settings, &mut dice);
         let mut world = World {
             now: Instant::START,
             dice,
-            checker: Checker::new(keys.root, producers, settings.window_messages),
+            checker: Checker::new(keys.root, producers, &settings),
             senders: End::new(senders_disk, &keys),
             receivers: End::new(receivers_disk, &keys),
             keys,

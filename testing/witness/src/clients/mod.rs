@@ -7,10 +7,10 @@ mod producer;
 mod reader;
 
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::seq::IteratorRandom;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
@@ -18,7 +18,7 @@ use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Status};
 
 use crate::record::{Entry, Event, Name, ReadEnd, Recorder, Run};
-use crate::system::{PATIENCE, Verifier, wait_until};
+use crate::system::{FURTHER_STREAMS, MAIN, PATIENCE, SENDER, Verifier, wait_until};
 use producer::Producer;
 
 mod api {
@@ -30,13 +30,19 @@ const SILENCE_MAX: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Each check starts a process, so only this many receipts of a run are checked, spread evenly over it.
 const RECEIPTS_CHECKED_MAX: usize = 200;
+/// `main` has so many times the load of each other stream.
+const MAINS_SHARE: u32 = 10;
 
 pub struct Clients {
     runtime: Runtime,
     shared: Arc<Shared>,
+    /// Those of the site's other streams, which follow this one's load and waits. `None` at a site without any.
+    further: Option<OnceLock<Vec<Clients>>>,
 }
 
 struct Shared {
+    /// Its name, and the site that sends it.
+    stream: (&'static str, &'static str),
     recorder: Recorder,
     receiver: String,
     tls: Option<ClientTlsConfig>,
@@ -73,7 +79,22 @@ impl Clients {
     }
 
     pub fn start_with(receiver: &str, from: u64, tls: Option<ClientTlsConfig>) -> Result<Clients> {
+        Clients::start_in((MAIN, SENDER), receiver, from, tls)
+    }
+
+    /// From the first load on, each of [`FURTHER_STREAMS`] has clients too.
+    pub fn with_further_streams(self) -> Clients {
+        Clients { further: Some(OnceLock::new()), ..self }
+    }
+
+    fn start_in(
+        stream: (&'static str, &'static str),
+        receiver: &str,
+        from: u64,
+        tls: Option<ClientTlsConfig>,
+    ) -> Result<Clients> {
         let shared = Arc::new(Shared {
+            stream,
             recorder: Recorder::new(),
             receiver: receiver.to_owned(),
             tls,
@@ -92,7 +113,7 @@ impl Clients {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         runtime.spawn(reader::follow(shared.clone()));
         runtime.spawn(reader::probe(shared.clone(), from));
-        Ok(Clients { runtime, shared })
+        Ok(Clients { runtime, shared, further: None })
     }
 
     /// Adds producers with this rate in all. Each turns to the next sender whenever a call ends.
@@ -102,6 +123,18 @@ impl Clients {
             self.shared.producers_started.fetch_add(1, SeqCst);
             let producer = Producer::new(self.shared.clone(), messages_per_s / f64::from(producers));
             self.runtime.spawn(producer.run(senders.iter().map(|&sender| sender.to_owned()).collect()));
+        }
+        let sites = |from| {
+            if from == SENDER {
+                [senders.join(","), self.shared.receiver.clone()]
+            } else {
+                [self.shared.receiver.clone(), senders.join(",")]
+            }
+        };
+        let start = |(name, from, _)| Clients::start_in((name, from), &sites(from)[1], 1, self.shared.tls.clone());
+        let start_all = || FURTHER_STREAMS.into_iter().map(|it| start(it).expect("threads can be had")).collect();
+        for other in self.further.iter().flat_map(|it| it.get_or_init(start_all)) {
+            other.produce(&[&sites(other.shared.stream.1)[0]], producers, messages_per_s / f64::from(MAINS_SHARE));
         }
     }
 
@@ -173,6 +206,7 @@ impl Clients {
 
     /// Reads to the end of the stream, through broken calls.
     pub fn reread(&self, mut from: u64) -> Result<()> {
+        self.in_further(|other| other.reread(1))?;
         let (end, next) = until_unbroken("a read reaches the end of the stream", || {
             let (end, next) = self.read(from);
             from = next;
@@ -206,6 +240,12 @@ impl Clients {
         self.shared.recorder.note(event);
     }
 
+    /// In each stream that this site sends.
+    pub fn note_of_sender(&self, site: &str, event: &Event) {
+        let all = self.others().chain([self]);
+        all.filter(|it| it.shared.stream.1 == site).for_each(|it| it.note(event.clone()));
+    }
+
     pub fn await_event(&self, what: &str, wanted: impl Fn(&Event) -> bool) -> Result<()> {
         wait_until(what, || self.shared.recorder.has(&wanted))
     }
@@ -221,14 +261,31 @@ impl Clients {
     /// Waits until this many more messages are saved, and as many more are output.
     pub fn await_progress(&self, messages: u64) -> Result<()> {
         let (saved, output) = (self.saved_messages() + messages, self.followed_through() + messages);
-        wait_until("the stream moves on", || self.saved_messages() >= saved && self.followed_through() >= output)
+        wait_until("the stream moves on", || self.saved_messages() >= saved && self.followed_through() >= output)?;
+        // Few, or `main` would have to wait, and its drill would slow down.
+        self.in_further(|other| other.await_progress(1))
     }
 
     /// Ends the producers, once all that they ever submitted is saved.
     pub fn drain(&self) -> Result<()> {
         let Shared { draining, producers_started, producers_done, .. } = &*self.shared;
         draining.store(true, SeqCst);
+        self.in_further(Clients::drain)?;
         wait_until("all that was submitted is saved", || producers_done.load(SeqCst) == producers_started.load(SeqCst))
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Clients> {
+        self.further.iter().filter_map(OnceLock::get).flatten()
+    }
+
+    fn in_further(&self, step: impl Fn(&Clients) -> Result<()>) -> Result<()> {
+        self.others().try_for_each(|it| step(it).with_context(|| format!("in {}", it.shared.stream.0)))
+    }
+
+    /// One for each stream, by its name.
+    pub fn into_records(mut self, verifier: &Verifier) -> Result<Vec<(&'static str, Vec<Entry>)>> {
+        let others = self.further.take().and_then(OnceLock::into_inner).unwrap_or_default();
+        [self].into_iter().chain(others).map(|it| Ok((it.shared.stream.0, it.into_record(verifier)?))).collect()
     }
 
     /// Stops all clients, and adds what the verifier makes of their receipts.
@@ -237,7 +294,7 @@ impl Clients {
         let receipts = self.shared.receipts.lock().unwrap();
         for KeptReceipt { producer, saved, bytes } in receipts.iter().step_by(receipts.len() / RECEIPTS_CHECKED_MAX + 1)
         {
-            let printed = verifier.verify("receipt", bytes)?;
+            let printed = verifier.verify("receipt", &["--stream", self.shared.stream.0], bytes)?;
             let covers =
                 printed.and_then(|text| text.strip_prefix("position ")?.split_whitespace().next()?.parse().ok());
             self.shared.recorder.note(Event::ReceiptChecked { producer: producer.clone(), saved: *saved, covers });
@@ -247,6 +304,11 @@ impl Clients {
 }
 
 impl Shared {
+    /// As a request has it.
+    fn stream_field(&self) -> String {
+        if self.stream.0 == MAIN { String::new() } else { self.stream.0.to_owned() }
+    }
+
     /// Of a group's addresses, with commas between them, it takes any. So followers and deposed leaders are asked too,
     /// and a client finds the leader by calling again.
     async fn connect(&self, addresses: &str) -> Result<Channel> {

@@ -82,7 +82,7 @@ impl Producer {
                 _ = ticks.tick() => {
                     ensure!(heard.elapsed() < SILENCE_MAX, "the sender is silent");
                     while let Ok(slot) = requests.try_reserve() && let Some(request) = self.next_request() {
-                        slot.send(request);
+                        slot.send(SubmitRequest { stream: self.shared.stream_field(), ..request });
                     }
                 }
             }

@@ -99,7 +99,9 @@ async fn read(shared: &Shared, request: ReadRequest, on_progress: impl FnMut(u64
 async fn take_output(shared: &Shared, call: u64, request: ReadRequest, mut on_progress: impl FnMut(u64)) -> Result<()> {
     let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
     let patience = if request.allow_behind { SILENCE_MAX + HOLE_WAIT } else { SILENCE_MAX };
-    let mut responses = timeout(SILENCE_MAX, client.read(request)).await??.into_inner();
+    let mut responses = timeout(SILENCE_MAX, client.read(ReadRequest { stream: shared.stream_field(), ..request }))
+        .await??
+        .into_inner();
     while let Some(response) = timeout(patience, responses.message()).await?? {
         note_output(shared, call, &response.messages);
         if let Some(last) = response.messages.last() {

@@ -11,7 +11,7 @@ use crate::system::{ENDPOINTS, SENDER};
 /// A million producers send one message each, and their counts must survive the loss of each disk.
 pub fn million_names(scene: &mut Scene) -> Result<()> {
     const NAMES: u64 = 1_000_000;
-    let mut mesh = Mesh::init(scene.dir)?;
+    let mut mesh = Mesh::init(scene.dir, &scene.streams())?;
     let clients = scene.load(&mut mesh)?;
     clients.drain()?;
     let sender = mesh.api(SENDER);
@@ -30,7 +30,7 @@ pub fn million_names(scene: &mut Scene) -> Result<()> {
 
 /// 400 MB pass by 32 readers and 32 producers that take no answers. Buffering it once would break the bound.
 pub fn stalled_clients(scene: &mut Scene) -> Result<()> {
-    let mut mesh = Mesh::init(scene.dir)?;
+    let mut mesh = Mesh::init(scene.dir, &scene.streams())?;
     mesh.configure_both("window_messages", 20_000)?;
     let clients = scene.load(&mut mesh)?;
     clients.stall(&mesh.api(SENDER), 32);

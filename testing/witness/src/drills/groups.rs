@@ -115,9 +115,9 @@ fn leave_the_receivers_leader_alone(lab: &Lab, clients: &Clients) -> Result<()> 
     let (leader, all) = (await_full_group(RECEIVER, |member| lab.admin(member))?, members(RECEIVER));
     let followers = Vec::from_iter(all.iter().filter(|&member| *member != leader));
     strike(lab, clients, &json!({"do": "pause"}), &followers)?;
-    clients.note(Event::ReceiverAway(true));
+    clients.note_of_sender(SENDER, &Event::ReceiverAway(true));
     sleep_s(2.0);
-    clients.note(Event::ReceiverAway(false));
+    clients.note_of_sender(SENDER, &Event::ReceiverAway(false));
     strike(lab, clients, &json!({"do": "resume"}), &followers)
 }
 

@@ -23,20 +23,22 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::clients::Clients;
 use crate::judge::judge;
 use crate::lab::Lab;
 use crate::plain::Mesh;
 use crate::record::{self, Event};
-use crate::system::{ENDPOINTS, RECEIVER, SENDER, Verifier, sleep_s};
+use crate::system::{ENDPOINTS, FURTHER_STREAMS, MAIN, RECEIVER, SENDER, Verifier, sleep_s};
 pub use backfill::backfill;
 
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 43] = [
+const DRILLS: [(&str, Drill); 50] = [
+    ("failovers-with-streams", |scene| groups::failovers(scene.with_streams())),
+    ("siege-with-streams", |scene| siege::siege(scene.with_streams())),
     ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
     ("forgotten-names", names::forgotten_names),
@@ -51,6 +53,11 @@ const DRILLS: [(&str, Drill); 43] = [
     ("rotation", members::rotation),
     ("member-replaced", groups::member_replaced),
     ("growth", groups::growth),
+    ("member-replaced-with-streams", |scene| groups::member_replaced(scene.with_streams())),
+    ("growth-with-streams", |scene| groups::growth(scene.with_streams())),
+    ("rotation-with-streams", |scene| members::rotation(scene.with_streams())),
+    ("crashes-with-streams", |scene| crashes::crashes(scene.with_streams())),
+    ("old-disks-with-streams", |scene| crashes::old_disks(scene.with_streams())),
     ("intruders", access::intruders),
     ("namesakes", names::namesakes),
     ("namesakes-in-python", names::namesakes_in_python),
@@ -93,6 +100,7 @@ const PRODUCERS: u32 = 4;
 pub struct Scene<'a> {
     dir: &'a Path,
     clients: Option<(Arc<Clients>, Verifier)>,
+    has_streams: bool,
     /// Measurements, to be printed with the verdict.
     figures: Vec<String>,
 }
@@ -116,7 +124,7 @@ pub fn run_all(names: &[String], jobs: usize) -> Result<bool> {
 pub fn run_one(name: &str, drill: impl FnOnce(&mut Scene) -> Result<()>) -> bool {
     let start = Instant::now();
     let mut dir = tempfile::Builder::new().prefix(&format!("scree-{name}-")).tempdir().expect("a temporary folder");
-    let outcome = Scene { dir: dir.path(), clients: None, figures: Vec::new() }.play(drill);
+    let outcome = Scene { dir: dir.path(), clients: None, has_streams: false, figures: Vec::new() }.play(drill);
     let seconds = start.elapsed().as_secs();
     match &outcome {
         Ok(summary) => println!("ok {name} ({seconds} s): {summary}"),
@@ -130,20 +138,36 @@ impl Scene<'_> {
     fn play(mut self, drill: impl FnOnce(&mut Scene) -> Result<()>) -> Result<String> {
         let outcome = drill(&mut self);
         let Some((clients, verifier)) = self.clients else { return outcome.map(|()| String::new()) };
-        let record = Arc::into_inner(clients).context("the drill still holds its clients")?.into_record(&verifier)?;
-        let verdict = judge(&record);
-        let summary = [verdict.to_string()].into_iter().chain(self.figures).collect::<Vec<_>>().join("\n  ");
-        if outcome.is_err() || !verdict.is_clean() {
-            record::write(&self.dir.join("record.jsonl"), &record)?;
+        let records = Arc::into_inner(clients).context("the drill still holds its clients")?.into_records(&verifier)?;
+        let (mut lines, mut are_clean) = (Vec::new(), true);
+        for (stream, record) in records {
+            let (verdict, prefix) = (judge(&record), if stream == MAIN { String::new() } else { format!("{stream}.") });
+            if outcome.is_err() || !verdict.is_clean() {
+                record::write(&self.dir.join(format!("{prefix}record.jsonl")), &record)?;
+            }
+            are_clean &= verdict.is_clean();
+            lines.push(if stream == MAIN { verdict.to_string() } else { format!("in {stream}: {verdict}") });
         }
+        let summary = [lines, self.figures].concat().join("\n  ");
         outcome.with_context(|| format!("{summary}\n  it ended early, so what was not yet read counts as lost"))?;
-        ensure!(verdict.is_clean(), summary);
+        ensure!(are_clean, summary);
         Ok(summary)
+    }
+
+    /// The mesh has [`FURTHER_STREAMS`] too, and each is judged by itself.
+    fn with_streams(&mut self) -> &mut Self {
+        self.has_streams = true;
+        self
+    }
+
+    fn streams(&self) -> Value {
+        let planned = FURTHER_STREAMS.into_iter().filter(|_| self.has_streams);
+        planned.map(|(name, from, class)| (name, json!({"from": from, "class": class}))).collect()
     }
 
     /// A mesh of plain processes, not yet started.
     fn mesh(&self) -> Result<Mesh> {
-        let mesh = Mesh::init(self.dir)?;
+        let mesh = Mesh::init(self.dir, &self.streams())?;
         mesh.configure_both("segment_bytes", SEGMENT_BYTES)?;
         Ok(mesh)
     }
@@ -166,6 +190,8 @@ impl Scene<'_> {
     /// Starts a mesh under the lab, with readers and as yet no producers.
     fn lab(&mut self, topology: &Value) -> Result<(Lab, Arc<Clients>)> {
         let path = self.dir.join("topology.json");
+        let mut topology = topology.clone();
+        topology["streams"] = self.streams();
         std::fs::write(&path, topology.to_string())?;
         let lab = Lab::up(&path, &self.dir.join("mesh"))?;
         let clients = self.keep(Clients::start(&lab.apis(RECEIVER), 1)?, lab.verifier());
@@ -178,7 +204,7 @@ impl Scene<'_> {
 
     /// Theirs is the record to be judged.
     fn keep(&mut self, clients: Clients, verifier: Verifier) -> Arc<Clients> {
-        let clients = Arc::new(clients);
+        let clients = Arc::new(if self.has_streams { clients.with_further_streams() } else { clients });
         self.clients = Some((clients.clone(), verifier));
         clients
     }
@@ -215,11 +241,9 @@ fn replace_disk(mesh: &mut Mesh, clients: &Clients, node: &str, copy: Option<&st
     Ok(())
 }
 
-/// Only the loss of the sender's disk and anchor excuses anything, so the judge is told of no other.
+/// Only the loss of a sender's disk and anchor excuses anything, so the judge is told of no other.
 fn doubt_disk(clients: &Clients, node: &str, doubted: bool) {
-    if node == SENDER {
-        clients.note(Event::SenderDiskDoubted(doubted));
-    }
+    clients.note_of_sender(node, &Event::SenderDiskDoubted(doubted));
 }
 
 /// The stream must still move, drain, and read the same from this position on.

@@ -153,7 +153,7 @@ fn python() -> Command {
 /// More dated names come than the stream keeps. Whatever befalls the disks, a resend is then skipped or refused.
 pub fn forgotten_names(scene: &mut Scene) -> Result<()> {
     const NAMES: u64 = 280_000;
-    let mut mesh = Mesh::init(scene.dir)?;
+    let mut mesh = Mesh::init(scene.dir, &scene.streams())?;
     let clients = scene.load(&mut mesh)?;
     clients.drain()?;
     let (sender, now) = (mesh.api(SENDER), SystemTime::UNIX_EPOCH.elapsed()?.as_secs());

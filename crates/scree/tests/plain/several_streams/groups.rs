@@ -6,6 +6,7 @@ use itertools::Itertools;
 use rustix::process::Signal;
 use tonic::Code;
 
+use super::isolation::give_own_volumes;
 use super::{STREAMS, declare, leave_out, message, read, submit};
 use crate::groups::{End, RECEIVERS, SENDERS};
 use crate::mesh::{Mesh, advised_order, wait_until};
@@ -115,6 +116,26 @@ fn a_leader_that_cannot_open_a_stream_makes_way_and_neither_site_allows_the_loss
     fs::remove_file(&folder).unwrap();
     wait_until("the drain is undone", || mesh.run(&format!("drain --undo {}", mesh.at(&SENDERS)), "").status.success());
     await_well(&mesh);
+}
+
+/// The other streams then need it for their majority.
+#[test]
+fn a_member_that_cannot_open_main_still_counts_in_the_other_streams() {
+    let mut mesh = running();
+    let [leader, without_main, without_history] = mesh.await_whole(SENDERS);
+    mesh.kill(without_main);
+    give_own_volumes(&mesh, without_main);
+    let folder = mesh.path(without_main).join("data");
+    fs::remove_dir_all(&folder).and_then(|()| fs::write(&folder, "no folder")).unwrap();
+    mesh.start(without_main);
+    wait_until("it has caught up", || {
+        mesh.run(&format!("status --stream history {}", mesh.at(&SENDERS)), "").status.success()
+    });
+    assert!(status(&mesh, &[without_main]).1.contains("the stream main is not open"));
+    assert!(status(&mesh, &SENDERS).1.contains(&format!("as {leader} sees it")));
+    leave_out(&mut mesh, without_history, "history");
+    save_in_all(&mesh, 2);
+    assert_all_hold(&mesh, 2);
 }
 
 /// Both leaders are then alike, and each stream that they know of is well.

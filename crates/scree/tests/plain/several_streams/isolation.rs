@@ -3,6 +3,7 @@
 use std::sync::mpsc;
 use std::{fs, thread};
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use scree_net::Tcp;
 use scree_node::Config;
 use scree_node::courier::{Courier, Direct};
@@ -74,6 +75,9 @@ fn a_stream_that_has_lost_its_anchor_stops_alone_and_is_reinstated_by_name() {
         save(&mesh, "sender", "main", seq);
     });
 
+    let refusal = submit(&mesh, "sender", vec![message("history", 2)]).unwrap_err();
+    assert!(refusal.message().contains("--overrule --stream history`"), "{refusal}");
+
     mesh.fail("reinstate --overrule --stream history --config sender/config.toml", "", "another process");
     mesh.kill("sender");
     mesh.succeed("reinstate --overrule --allow-plain-clients --stream history --config sender/config.toml", "");
@@ -105,7 +109,6 @@ fn the_order_that_a_streams_status_advises_overrules_no_other() {
     let words = mesh.run(&format!("status --stream history {}", mesh.at(&["sender"])), "").stdout;
     mesh.kill("sender");
     let order = format!("{} --config sender/config.toml", advised_order(str::from_utf8(&words).unwrap()));
-    // A client's refusal names no stream.
     mesh.fail(&order.replace(" --stream history", ""), "", "whether you mean that or main");
     mesh.succeed(&order, "");
     mesh.start("sender");
@@ -113,10 +116,10 @@ fn the_order_that_a_streams_status_advises_overrules_no_other() {
     assert_eq!(STREAMS.map(|(name, ..)| state(&mesh, name) == "running"), [false, true, false]);
 }
 
-fn damage_checkpoint(mesh: &mut Mesh, folder: &str) {
-    mesh.kill("receiver");
+pub fn damage_checkpoint(mesh: &mut Mesh, node: &str, folder: &str) {
+    mesh.kill(node);
     for copy in 0..2 {
-        fs::write(mesh.path(&format!("receiver/{folder}/checkpoint.{copy}")), [7; 300]).unwrap();
+        fs::write(mesh.path(&format!("{node}/{folder}/checkpoint.{copy}")), [7; 300]).unwrap();
     }
 }
 
@@ -124,27 +127,66 @@ fn damage_checkpoint(mesh: &mut Mesh, folder: &str) {
 #[test]
 fn the_remedy_for_a_damaged_folder_spares_those_of_the_other_streams() {
     let (mut mesh, spared) = (running(), "the folders stream-* in it are other streams', and must stay");
-    damage_checkpoint(&mut mesh, "data/stream-history");
+    damage_checkpoint(&mut mesh, "receiver", "data/stream-history");
     mesh.start("receiver");
     assert!(mesh.await_findings("receiver", &["stream_not_open"]).1.contains("concerns only that folder"));
-    damage_checkpoint(&mut mesh, "data");
-    for command in ["check", "receiver"] {
-        mesh.fail(&format!("{command} --config receiver/config.toml"), "", spared);
-    }
+    damage_checkpoint(&mut mesh, "receiver", "data");
+    mesh.fail("check --config receiver/config.toml", "", spared);
+    mesh.start("receiver");
+    assert!(mesh.await_findings("receiver", &["stream_not_open", "stream_not_open"]).1.contains(spared));
 }
 
-/// See `journal/bugs/a-main-that-cannot-open-stops-its-site.md`.
 #[test]
-#[should_panic(expected = "main has taken the site down")]
-fn a_main_whose_folder_cannot_be_opened_holds_up_no_other_stream() {
+fn a_main_whose_log_cannot_be_opened_holds_up_no_other_stream() {
     let mut mesh = running();
-    damage_checkpoint(&mut mesh, "data");
-    mesh.spawn("receiver");
-    wait_until("it serves, or has ended", || {
-        assert!(mesh.process("receiver").try_wait().unwrap().is_none(), "main has taken the site down");
-        std::net::TcpStream::connect(mesh.api("receiver")).is_ok()
-    });
+    damage_checkpoint(&mut mesh, "receiver", "data");
+    mesh.start("receiver");
     save(&mesh, "sender", "history", 2);
+    save(&mesh, "receiver", "results", 2);
+    assert_eq!(read(&mesh, "receiver", "main").unwrap_err().code(), Code::Unavailable);
+    assert!(mesh.await_findings("receiver", &["stream_not_open"]).1.contains("the stream main is not open"));
+    assert!(!mesh.run(&format!("status {}", mesh.at(&["sender"])), "").status.success());
+    let codes = ["/livez", "/readyz", "/healthz", "/streams/history/status"].map(|it| mesh.get("receiver", it).0);
+    assert_eq!(codes, [200, 503, 503, 200]);
+    assert!(mesh.get("receiver", "/metrics").1.contains("scree_health 2\n"));
+}
+
+/// Moves a node's further streams out of `main`'s folders.
+pub fn give_own_volumes(mesh: &Mesh, node: &str) {
+    mesh.configure(node, |config| {
+        for (name, own) in &mut config.endpoint.as_mut().unwrap().streams {
+            for (folder, place) in [("data", &mut own.data), ("config.anchor", &mut own.anchor)] {
+                let path = mesh.path(&format!("{node}/{name}.{folder}"));
+                fs::rename(mesh.path(&format!("{node}/{folder}/stream-{name}")), &path).unwrap();
+                *place = Some(path);
+            }
+        }
+    });
+}
+
+#[test]
+fn without_mains_data_folder_or_anchor_the_others_go_on_and_main_comes_back_with_it() {
+    let mut mesh = running();
+    mesh.kill("sender");
+    give_own_volumes(&mesh, "sender");
+    for (seq, folder) in [(2, "sender/data"), (3, "sender/config.anchor")] {
+        let (folder, away) = (mesh.path(folder), mesh.path("away"));
+        fs::rename(&folder, &away).and_then(|()| fs::write(&folder, "no folder")).unwrap();
+        mesh.start("sender");
+        save(&mesh, "sender", "history", seq);
+        save(&mesh, "receiver", "results", seq);
+        assert_eq!(mesh.await_findings("sender", &["stream_not_open"]).0, 2);
+        mesh.fail(&format!("drain --undo {}", mesh.at(&["sender"])), "", "it holds in history; in main");
+
+        // In one step, since an empty folder would be made in between.
+        renameat_with(CWD, &away, CWD, &folder, RenameFlags::EXCHANGE).unwrap();
+        fs::remove_file(&away).unwrap();
+        wait_until("it starts again", || mesh.log("sender").matches("serving").count() == 2);
+        save(&mesh, "sender", "main", seq);
+        assert_eq!(mesh.await_findings("sender", &[]).0, 0);
+        mesh.kill("sender");
+    }
+    assert_eq!(read(&mesh, "receiver", "main").unwrap(), ["main 1", "main 2", "main 3"]);
 }
 
 /// `main` is to keep as much as the whole disk holds, so none of it is left for another stream.

@@ -248,19 +248,41 @@ async fn accept(mesh: &Mesh, name: &str, seq: u64) -> bool {
     false
 }
 
-/// The successor has only `main`, so no other stream can hear of it.
-#[test]
-fn a_fence_of_one_stream_closes_the_intake_of_all() {
-    let (mut mesh, mut clone) = (init(), Mesh::init());
-    mesh.start_all();
-    ["main", "history"].into_iter().for_each(|name| drop(save(&mesh, "sender", name, 1)));
-    kill_process(Pid::from_child(mesh.process("sender")), Signal::STOP).unwrap();
+/// It has only `main`, and takes that over from the sender.
+fn start_successor(mesh: &Mesh, data: &str) -> Mesh {
+    let mut clone = Mesh::init();
     let (original, spare) = (mesh.config("sender"), clone.config("sender"));
     fs::remove_dir_all(clone.path("sender/data")).unwrap();
-    mesh.copy_folder(&mesh.path("sender/data"), &clone.path("sender/data"));
+    mesh.copy_folder(&mesh.path(data), &clone.path("sender/data"));
     clone.configure("sender", |config| *config = Config { listen: spare.listen, endpoint: spare.endpoint, ..original });
     clone.succeed("reinstate --overrule --config sender/config.toml", "");
     clone.start("sender");
+    clone
+}
+
+#[test]
+fn a_machine_without_main_leaves_the_site_to_one_that_has_it() {
+    let mut mesh = running();
+    mesh.kill("sender");
+    mesh.copy_folder(&mesh.path("sender/data"), &mesh.path("whole"));
+    mesh.start("sender");
+    isolation::damage_checkpoint(&mut mesh, "sender", "data");
+    mesh.start("sender");
+    save(&mesh, "sender", "history", 2);
+    let clone = start_successor(&mesh, "whole");
+    clone.succeed("send", "second\n");
+    wait_until("it has left the mesh", || TcpStream::connect(mesh.config("sender").listen).is_err());
+    assert_eq!(submit(&mesh, "sender", vec![message("history", 3)]).unwrap_err().code(), Code::Unavailable);
+}
+
+/// No other stream can hear of the successor.
+#[test]
+fn a_fence_of_one_stream_closes_the_intake_of_all() {
+    let mut mesh = init();
+    mesh.start_all();
+    ["main", "history"].into_iter().for_each(|name| drop(save(&mesh, "sender", name, 1)));
+    kill_process(Pid::from_child(mesh.process("sender")), Signal::STOP).unwrap();
+    let mut clone = start_successor(&mesh, "sender/data");
     clone.succeed("send", "second\n");
     clone.kill("sender");
 
