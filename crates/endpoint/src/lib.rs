@@ -30,6 +30,7 @@ mod stream;
 mod term;
 mod watch;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -55,8 +56,14 @@ use self::site::fence;
 use self::site::peers::Peers;
 pub use self::site::premises::Folders;
 use self::site::premises::Tenant;
-pub use self::watch::{Finding, Group, Health, StreamSummary, Summary, VERDICT_WAIT_MAX, warning};
+pub use self::watch::{
+    Answers, Finding, Group, Health, StreamSummary, Summary, UNCOPIED_EVIDENCE, VERDICT_WAIT_MAX, warning,
+};
 use crate::access::{Guests, for_admins};
+
+/// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two. With more
+/// than eight, the busiest producer's thread or the stream's lock is the limit.
+const CLIENT_THREADS: RangeInclusive<usize> = 2..=8;
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
 /// has tried to open its streams, and listens on all its addresses.
@@ -141,7 +148,7 @@ fn serve(
     }
 
     let for_operators = (papers.access.clone(), Guests::of_admin());
-    let _operators = service::start(endpoint.admin, ("operators", 1), for_operators, |listener| {
+    let _operators = service::start(endpoint.admin, ("operators", 1..=1), for_operators, |listener| {
         let (routes, hosted) = (admin::site::routes(hosted.clone(), papers.clone(), reloader), hosted.clone());
         async move {
             member::await_first_contact(&hosted).await;
@@ -149,22 +156,10 @@ fn serve(
         }
     })?;
     let api = grpc::health::add_to(grpc::services(hosted.clone()), hosted.clone(), node, is_member)?;
-    let clients = service::start(
-        endpoint.api,
-        (
-            "clients",
-            if node.end() == scree_base::NodeId::SENDER {
-                <sending::Sending as driver::Role>::CLIENT_THREADS
-            } else {
-                <receiving::Receiving as driver::Role>::CLIENT_THREADS
-            },
-        ),
-        for_clients,
-        |listener| {
-            entrance.send_replace(Some(listener.admitted.clone()));
-            service::grpc(listener, api, budget)
-        },
-    )?;
+    let clients = service::start(endpoint.api, ("clients", CLIENT_THREADS), for_clients, |listener| {
+        entrance.send_replace(Some(listener.admitted.clone()));
+        service::grpc(listener, api, budget)
+    })?;
     threads.send_replace(Some(clients.handles()));
     let scheme = if papers.access.is_some() { "https" } else { "http" };
     tracing::info!(api = %endpoint.api, admin = %format_args!("{scheme}://{}", endpoint.admin), "serving");

@@ -45,8 +45,8 @@ const INDEX: &str = "\
 /readyz        200 while it serves clients
 /leaderz       200 while clients are to come here, for a load balancer
 /healthz       200 unless a stream is stalled or refusing
-/relays        counts and standing of the relays, and the routes in use
-/relays/NAME   one relay, with the reason for its standing
+/relays        the relays' states, the router's view of them, and the routes in use
+/relays/NAME   one relay, with the reasons
 /layout        where those relays lie between the endpoints
 /fleet         what each node has last said of itself. PUT calls them all now
 /fleet/call    calls them, unless that was done in the last 30 s

@@ -11,15 +11,23 @@ use axum::{Json, Router};
 use scree_base::NodeId;
 use scree_node::publisher::Publisher;
 use scree_node::reload;
+use serde::Serialize;
 use tonic::codegen::Service;
 
 use super::site_status::{site_metrics, site_status};
 use super::{group, intake, membership, pace, stream, verdict, words};
 use crate::hosted::Hosted;
 use crate::papers::Papers;
-use crate::watch::{Claim, Health, Look, Status};
+use crate::watch::{Answers, Claim, Health, Look, Status};
 
 type Site = State<(Arc<Hosted>, Papers)>;
+
+#[derive(Serialize)]
+struct Answered {
+    answers: Answers,
+    #[serde(flatten)]
+    status: Status,
+}
 
 /// Must be called within a Tokio runtime.
 pub fn routes(hosted: Arc<Hosted>, papers: Papers, reloader: reload::Handle) -> Router {
@@ -45,8 +53,9 @@ pub fn routes(hosted: Arc<Hosted>, papers: Papers, reloader: reload::Handle) -> 
     pace::limit(routes).route("/leaderz", get(leads))
 }
 
-async fn status(State((hosted, papers)): Site, query: RawQuery) -> Json<Status> {
-    Json(site_status(&hosted, &papers, stream::look_of(query)).await)
+async fn status(State((hosted, papers)): Site, query: RawQuery) -> Json<Answered> {
+    let status = site_status(&hosted, &papers, stream::look_of(query)).await;
+    Json(Answered { answers: status.summary.answers(), status })
 }
 
 async fn metrics(State((hosted, papers)): Site) -> impl IntoResponse {

@@ -17,7 +17,9 @@ pub fn condition_of(finding: &Finding) -> Condition {
         // The receiver cannot know what it has yet to get.
         "behind" | "trickle" | "awaiting_receipt" | "receiver_not_saving" => Condition::Behind,
         // Of the mesh. An end that hears the answer has a path.
-        "no_path" | "no_neighbours" | "fallback" | "few_paths" | "member_cut_off" => Condition::Sound,
+        "no_path" | "no_neighbours" | "fallback" | "few_paths" | "member_cut_off" | "provider_down" | "region_down" => {
+            Condition::Sound
+        }
         // Of the clients and the settings.
         "window_full"
         | "intake_closed"
@@ -35,6 +37,8 @@ pub fn condition_of(finding: &Finding) -> Condition {
         | "expiring" => Condition::Sound,
         // Both ends know of these.
         "data_lost" | "reader_refused" => Condition::Sound,
+        // No message is at stake.
+        "evidence_uncopied" => Condition::Sound,
         // The member's own findings count in its place.
         "member_unwell" => Condition::Sound,
         _ => Condition::Troubled,
