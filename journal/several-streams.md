@@ -116,6 +116,4 @@ It is never changed: whoever has robbed an endpoint keeps it, and still needs su
 ## What is next
 
 1. **Commands beside bulk** have [an entry of their own](paced-bulk.md). The full rate and the cost of idle streams miss their targets.
-2. **Groups.** The carrier ignores a further stream's `Lead`, and a follower's mesh endpoint would keep such a stream's items. Decide how all streams
-   get one leader, and bind each connection between members to its stream's id.
-3. The libraries, `send` and `read`, Kafka, and then tunnels.
+2. Groups, and a site without `main`, have [theirs](streams-in-groups.md).

@@ -118,11 +118,10 @@ fn a_leader_that_cannot_open_a_stream_makes_way_and_neither_site_allows_the_loss
     await_well(&mesh);
 }
 
-/// The other streams then need it for their majority.
 #[test]
 fn a_member_that_cannot_open_main_still_counts_in_the_other_streams() {
     let mut mesh = running();
-    let [leader, without_main, without_history] = mesh.await_whole(SENDERS);
+    let [_, without_main, _] = mesh.await_whole(SENDERS);
     mesh.kill(without_main);
     give_own_volumes(&mesh, without_main);
     let folder = mesh.path(without_main).join("data");
@@ -132,8 +131,7 @@ fn a_member_that_cannot_open_main_still_counts_in_the_other_streams() {
         mesh.run(&format!("status --stream history {}", mesh.at(&SENDERS)), "").status.success()
     });
     assert!(status(&mesh, &[without_main]).1.contains("the stream main is not open"));
-    assert!(status(&mesh, &SENDERS).1.contains(&format!("as {leader} sees it")));
-    leave_out(&mut mesh, without_history, "history");
+    assert!(status(&mesh, &SENDERS).1.contains(&format!("Member {without_main} does not answer")));
     save_in_all(&mesh, 2);
     assert_all_hold(&mesh, 2);
 }

@@ -269,8 +269,11 @@ fn a_machine_without_main_leaves_the_site_to_one_that_has_it() {
     isolation::damage_checkpoint(&mut mesh, "sender", "data");
     mesh.start("sender");
     save(&mesh, "sender", "history", 2);
-    let clone = start_successor(&mesh, "whole");
+    mesh.signal("sender", Signal::STOP);
+    let mut clone = start_successor(&mesh, "whole");
     clone.succeed("send", "second\n");
+    clone.kill("sender");
+    mesh.signal("sender", Signal::CONT);
     wait_until("it has left the mesh", || TcpStream::connect(mesh.config("sender").listen).is_err());
     assert_eq!(submit(&mesh, "sender", vec![message("history", 3)]).unwrap_err().code(), Code::Unavailable);
 }
