@@ -24,7 +24,7 @@ use crate::papers::Streams;
 use crate::receiving::{Receiving, readers};
 use crate::sending::{Sending, submit};
 use crate::stream::{Site, Stream};
-use crate::watch::Watched;
+use crate::watch::{Claim, Watched};
 
 /// Within the time that `scree drain` waits for an answer.
 const ORDER_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -179,6 +179,22 @@ impl Hosted {
 
     pub fn main(&self) -> Result<&Open, CallError> {
         self.slots[0].served()
+    }
+
+    /// Whether any stream runs and takes clients. Neither this nor the next two take a stream's lock.
+    pub fn is_serving(&self) -> bool {
+        self.open().any(|open| open.watch.is_serving())
+    }
+
+    pub fn is_further_serving(&self) -> bool {
+        self.further().any(|open| open.watch.is_serving())
+    }
+
+    /// `main` speaks for the site, unless it stands still while another stream runs. `None` if neither can.
+    pub fn claim(&self) -> Option<Claim> {
+        let of_main = self.main().ok().map(|main| main.watch.claim());
+        let does_other_run = of_main != Some(Claim::Follows) && self.is_further_serving();
+        if does_other_run { Some(Claim::Leads) } else { of_main }
     }
 
     /// `main` is first.

@@ -46,10 +46,7 @@ pub fn routes(hosted: Arc<Hosted>, papers: Papers, reloader: reload::Handle) -> 
         .merge(stream::of_site(&hosted))
         .merge(membership::routes(Publisher::new(reloader, Arc::new(hears_far_end))));
     // Its answer costs nothing, and a balancer takes a late one for a failure. So it does not wait for viewers.
-    let leads = async move || {
-        let leads = claimant.main().is_ok_and(|main| main.watch.claim() == Claim::Leads);
-        verdict(leads, || "It does not lead.\n".to_owned())
-    };
+    let leads = async move || verdict(claimant.claim() == Some(Claim::Leads), || "It does not lead.\n".to_owned());
     pace::limit(routes).route("/leaderz", get(leads))
 }
 
@@ -67,9 +64,10 @@ async fn healthy(State((hosted, papers)): Site) -> Response {
     verdict(status.summary.health < Health::Critical, || words(&status))
 }
 
-/// A restart would not open `main`, and would stop the others.
+/// A site is ready if any stream is. It is live without `main`, since a restart would only stop the others.
 async fn pass_on(State((hosted, _)): Site, request: Request) -> Response {
     match hosted.main() {
+        _ if request.uri().path() == "/readyz" && hosted.is_further_serving() => "ok\n".into_response(),
         Ok(main) => main.site_routes.clone().call(request).await.into_response(),
         Err(_) if request.uri().path() == "/livez" => "ok\n".into_response(),
         Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")).into_response(),

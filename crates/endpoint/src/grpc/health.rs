@@ -21,7 +21,6 @@ use crate::watch::Claim;
 /// A thread that hangs sends no news.
 const LOOK_GAP: Duration = Duration::from_secs(1);
 
-/// `main` speaks for the site.
 #[derive(Clone)]
 struct Service {
     hosted: Arc<Hosted>,
@@ -84,7 +83,7 @@ impl Service {
 
     fn claim(&self) -> ServingStatus {
         let without_main = if self.is_member { Claim::Follows } else { Claim::LastResort };
-        match self.hosted.main().map_or(without_main, |main| main.watch.claim()) {
+        match self.hosted.claim().unwrap_or(without_main) {
             Claim::Leads => ServingStatus::Serving,
             Claim::LastResort => ServingStatus::Unknown,
             Claim::Follows => ServingStatus::NotServing,
@@ -92,8 +91,7 @@ impl Service {
     }
 
     fn readiness(&self) -> ServingStatus {
-        let is_serving = self.hosted.main().is_ok_and(|main| main.watch.is_serving());
-        if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing }
+        if self.hosted.is_serving() { ServingStatus::Serving } else { ServingStatus::NotServing }
     }
 }
 

@@ -458,9 +458,7 @@ fn members_that_name_different_readers_say_so() {
     }
 }
 
-#[test]
-fn every_member_asks_for_certificates_and_rights() {
-    let mut mesh = Mesh::init_with_members(3);
+pub fn guard_members(mesh: &Mesh) {
     mesh.succeed("access init --dir pki", "");
     mesh.succeed(&format!("access issue site --dir pki --host {}", mesh.api("sender").ip()), "");
     for member in SENDERS.into_iter().chain(RECEIVERS) {
@@ -468,6 +466,12 @@ fn every_member_asks_for_certificates_and_rights() {
         let tls = TlsConfig { certificate, key, client_ca, revoked: Vec::new() };
         mesh.configure(member, |config| config.endpoint.as_mut().unwrap().tls = Some(tls));
     }
+}
+
+#[test]
+fn every_member_asks_for_certificates_and_rights() {
+    let mut mesh = Mesh::init_with_members(3);
+    guard_members(&mesh);
     mesh.start_groups();
     let (plant, scada) = (client(&mesh, "plant", "--submit *"), client(&mesh, "scada", "--read"));
     let monitor = client(&mesh, "monitor", "--watch");

@@ -8,7 +8,8 @@ use tonic::Code;
 
 use super::isolation::give_own_volumes;
 use super::{STREAMS, declare, leave_out, message, read, submit};
-use crate::groups::{End, RECEIVERS, SENDERS};
+use crate::access::client;
+use crate::groups::{End, RECEIVERS, SENDERS, guard_members};
 use crate::mesh::{Mesh, advised_order, wait_until};
 
 fn members(site: &str) -> End {
@@ -191,6 +192,26 @@ fn a_drain_closes_what_a_site_sends_at_every_member_and_outlasts_its_leader() {
     }
     save_in_all(&mesh, 2);
     assert_all_hold(&mesh, 2);
+}
+
+#[test]
+fn each_leader_asks_for_the_right_in_that_stream() {
+    let mut mesh = Mesh::init_planned(3, declare);
+    guard_members(&mesh);
+    let [own, other] = ["results", "main"].map(|it| client(&mesh, it, &format!("--stream {it} --submit * --read")));
+    let operator = client(&mesh, "operator", "--admin");
+    mesh.start_groups();
+    let send = format!("send --stream results --to {}", mesh.apis("receiver"));
+    for (count, seat) in [(1, 1), (2, 2)] {
+        for end in [SENDERS, RECEIVERS] {
+            let handover = format!("group handover --to {} {} {operator}", end[seat], mesh.at(&end));
+            wait_until("it leads", || mesh.run(&handover, "").status.success());
+        }
+        mesh.fail(&format!("{send} {other}"), "closed\n", "lacks scree:stream:results:submit");
+        mesh.succeed(&format!("{send} {own}"), "opened\n");
+        let read = format!("read --stream results --at {} {own}", mesh.apis("sender"));
+        assert_eq!(mesh.succeed(&read, ""), "opened\n".repeat(count));
+    }
 }
 
 #[test]

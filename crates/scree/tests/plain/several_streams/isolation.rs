@@ -146,8 +146,9 @@ fn a_main_whose_log_cannot_be_opened_holds_up_no_other_stream() {
     assert_eq!(read(&mesh, "receiver", "main").unwrap_err().code(), Code::Unavailable);
     assert!(mesh.await_findings("receiver", &["stream_not_open"]).1.contains("the stream main is not open"));
     assert!(!mesh.run(&format!("status {}", mesh.at(&["sender"])), "").status.success());
-    let codes = ["/livez", "/readyz", "/healthz", "/streams/history/status"].map(|it| mesh.get("receiver", it).0);
-    assert_eq!(codes, [200, 503, 503, 200]);
+    let codes =
+        ["/livez", "/readyz", "/leaderz", "/streams/history/status", "/healthz"].map(|it| mesh.get("receiver", it).0);
+    assert_eq!(codes, [200, 200, 200, 200, 503]);
     assert!(mesh.get("receiver", "/metrics").1.contains("scree_health 2\n"));
 }
 
