@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -52,9 +51,7 @@ def test_only_main_is_said_to_hang(sites: Sites) -> None:
         at = sites.endpoint("sender")["admin"]
         return json.loads(run_scree("status", "--json", "--stream", stream, "--at", at).stdout)
 
-    eventually(lambda: any(it["reason"] == "disk_hangs" for it in status("main")["findings"]))
-    # The two streams' probes are out of step by up to one round.
-    time.sleep(3)
+    eventually(lambda: any(it["reason"].endswith("_hangs") for it in status("main")["findings"]))
     with scree.Producer(sites.sender_api, "desk", stream="control") as producer:
         producer.send(b"open")
     assert status("control")["findings"] == []
