@@ -107,7 +107,12 @@ fn serve(
 ) -> Result<()> {
     let (node, endpoint, is_member) = (config.node, config.endpoint()?, peers.is_some());
     let mesh = site::mesh::open(config, &identity, network, is_member)?;
-    let tenant = Tenant { config: config.clone(), identity: identity.clone(), mesh_endpoint: mesh.handle(), peers };
+    let tenant = Tenant {
+        config: config.clone(),
+        identity: identity.clone(),
+        mesh_endpoint: mesh.handle(),
+        peers: peers.clone(),
+    };
     let premises = tenant.open(folders.of_main)?;
     let (papers, exclusions) = (premises.papers.clone(), premises.exclusions.clone());
     let (hosted, carrier, planned) = Hosted::plan(config, &identity, papers.known.clone())?;
@@ -116,11 +121,7 @@ fn serve(
     let in_session = hosted.clone();
     let session = move || in_session.main().ok()?.service.session();
     let case_post = CasePost::start(&identity.charter, exclusions.clone(), mesh.handle(), session)?;
-    let (reloaded, streams, mesh_endpoint) = (papers.clone(), hosted.clone(), mesh.handle());
-    let reloader = reload::start(config, identity, courier, move |config, identity| {
-        reloaded.reload(config, identity, &*streams, &mesh_endpoint)
-    })?;
-    site::mesh::release_once_informed(&reloader, mesh.handle(), tenant.peers.clone())?;
+    let reloader = reload::Unstarted::new(courier);
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).thread_name("watch").enable_all().build()?;
@@ -137,11 +138,16 @@ fn serve(
         hosted: hosted.clone(),
         lock_folders: folders.lock,
         clock: mesh.clock(),
-        reloader: reloader.clone(),
+        reloader: reloader.handle.clone(),
         client_threads,
         runtime: runtime.handle().clone(),
     };
     opener.start(planned)?;
+    let (reloaded, streams, mesh_endpoint) = (papers.clone(), hosted.clone(), mesh.handle());
+    let reloader = reloader.start(config, identity, move |config, identity| {
+        reloaded.reload(config, identity, &*streams, &mesh_endpoint)
+    })?;
+    site::mesh::release_once_informed(&reloader, mesh.handle(), peers)?;
     if !is_member {
         runtime.spawn(fence::leave_once_passed_over(hosted.clone(), mesh.handle()));
         receiving::farewell::leave_before_termination(config, hosted.clone())?;

@@ -46,31 +46,55 @@ pub fn start(
     courier: Courier,
     apply: impl FnMut(&Config, Identity) -> Result<()> + Send + 'static,
 ) -> Result<Handle> {
-    let (standing, (calls, called)) = (config.standing()?, mpsc::channel());
-    let gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
-    process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
-    let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default(), reach: Arc::default() };
-    let mut reloader = Reloader {
-        is_stored: false,
-        has_copy: true,
-        is_applied: standing.charter == identity.charter
-            && standing.charter.accepts(config.node, &identity.key.public()),
-        gossip,
-        followed: standing.log.serial(),
-        standing,
-        key: identity.key,
-        addresses: identity.addresses,
-        started_with: config.clone(),
-        config: config.clone(),
-        apply: Box::new(apply),
-        on_informed: None,
-        complaints: handle.complaints.clone(),
-        reach: handle.reach.clone(),
-    };
-    input::refuse_pipes();
-    reloader.settle();
-    thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called))?;
-    Ok(handle)
+    Unstarted::new(courier).start(config, identity, apply)
+}
+
+/// For a node that needs the handle before it can hear its neighbours, whose time to speak runs from the start.
+pub struct Unstarted {
+    pub handle: Handle,
+    called: mpsc::Receiver<Request>,
+    courier: Courier,
+}
+
+impl Unstarted {
+    pub fn new(courier: Courier) -> Unstarted {
+        let (calls, called) = mpsc::channel();
+        let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default(), reach: Arc::default() };
+        Unstarted { handle, called, courier }
+    }
+
+    /// See [`start`].
+    pub fn start(
+        self,
+        config: &Config,
+        identity: Identity,
+        apply: impl FnMut(&Config, Identity) -> Result<()> + Send + 'static,
+    ) -> Result<Handle> {
+        let (standing, Unstarted { handle, called, courier }) = (config.standing()?, self);
+        let gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
+        process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
+        let mut reloader = Reloader {
+            is_stored: false,
+            has_copy: true,
+            is_applied: standing.charter == identity.charter
+                && standing.charter.accepts(config.node, &identity.key.public()),
+            gossip,
+            followed: standing.log.serial(),
+            standing,
+            key: identity.key,
+            addresses: identity.addresses,
+            started_with: config.clone(),
+            config: config.clone(),
+            apply: Box::new(apply),
+            on_informed: None,
+            complaints: handle.complaints.clone(),
+            reach: handle.reach.clone(),
+        };
+        input::refuse_pipes();
+        reloader.settle();
+        thread::Builder::new().name("reload".into()).spawn(|| reloader.run(courier, called))?;
+        Ok(handle)
+    }
 }
 
 /// Reaches that thread from any other.
