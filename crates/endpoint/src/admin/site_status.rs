@@ -22,7 +22,7 @@ pub async fn site_status(hosted: &Hosted, papers: &Papers, look: Look) -> Status
     let (mains, answers) = tokio::join!(ask(&hosted.slots()[0]), join_all(others.iter().map(ask)));
     let mut site =
         mains.unwrap_or_else(|error| Status::not_open(papers, not_open(&error), matches!(look, Look::Fresh)));
-    site.summary.main_health = hosted.has_several().then_some(site.summary.health);
+    site.summary.main_health = hosted.has_several().then(|| health_alone(&site.summary));
     let mains = site.summary.findings.clone();
     for (Slot { name, .. }, answer) in others.iter().zip(answers) {
         match answer {
@@ -53,6 +53,15 @@ pub async fn site_metrics(hosted: &Hosted, papers: &Papers) -> String {
         }
     }
     families.encode()
+}
+
+/// Of one stream. `main` carries the site's word on which streams there are, and that is left out.
+pub(super) fn health_alone(summary: &Summary) -> Health {
+    summary.findings.iter().filter(|it| !is_of_streams(it)).map(|it| it.health).max().unwrap_or(Health::Ok)
+}
+
+pub(super) fn is_of_streams(finding: &Finding) -> bool {
+    [LEFT_OUT, DIFFER].contains(&finding.reason.as_str())
 }
 
 fn not_open(error: &CallError) -> Finding {

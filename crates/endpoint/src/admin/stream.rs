@@ -11,13 +11,13 @@ use scree_kafka::FrontEnd;
 use tonic::codegen::Service;
 
 use super::salvage::Entrance;
-use super::site_status::STREAM_FINDINGS;
+use super::site_status::{health_alone, is_of_streams};
 use super::{files, group, intake, offsets};
 use crate::driver::Role;
 use crate::hosted::Hosted;
 use crate::intake_switch::IntakeSwitch;
 use crate::stream::Stream;
-use crate::watch::{Health, Look, Status, Summary, Watch, Watched};
+use crate::watch::{Look, Status, Watch, Watched};
 
 pub fn routes<R: Role>(
     Stream { driver, store, .. }: &Stream<R>,
@@ -55,11 +55,9 @@ pub(super) fn of_site(hosted: &Arc<Hosted>) -> Router {
         .fold(Router::new(), |routes, it| routes.nest_service(&format!("/streams/{}", it.name), pass_on(&it.name)))
 }
 
-/// `main` carries the site's word on which streams there are.
 fn of_stream_alone(mut status: Status) -> Status {
-    let Summary { findings, health, .. } = &mut status.summary;
-    findings.retain(|it| !STREAM_FINDINGS.contains(&it.reason.as_str()));
-    *health = findings.first().map_or(Health::Ok, |it| it.health);
+    status.summary.health = health_alone(&status.summary);
+    status.summary.findings.retain(|it| !is_of_streams(it));
     status
 }
 

@@ -271,6 +271,7 @@ fn a_stream_is_added_to_groups_that_have_data_one_member_at_a_time() {
         mesh.kill(member);
         mesh.start(member);
         save(&mesh, "main", "sender", seq);
+        wait_until("it calls main well", || mesh.status(member)["main_health"] == "ok");
     }
     save(&mesh, "results", "receiver", 1);
     await_well(&mesh);
