@@ -6,8 +6,10 @@ use itertools::Itertools;
 use rustix::process::Signal;
 use tonic::Code;
 
+use super::isolation::give_own_volumes;
 use super::{STREAMS, declare, leave_out, message, read, submit};
-use crate::groups::{End, RECEIVERS, SENDERS};
+use crate::access::client;
+use crate::groups::{End, RECEIVERS, SENDERS, guard_members};
 use crate::mesh::{Mesh, advised_order, wait_until};
 
 fn members(site: &str) -> End {
@@ -117,6 +119,24 @@ fn a_leader_that_cannot_open_a_stream_makes_way_and_neither_site_allows_the_loss
     await_well(&mesh);
 }
 
+#[test]
+fn a_member_that_cannot_open_main_still_counts_in_the_other_streams() {
+    let mut mesh = running();
+    let [_, without_main, _] = mesh.await_whole(SENDERS);
+    mesh.kill(without_main);
+    give_own_volumes(&mesh, without_main);
+    let folder = mesh.path(without_main).join("data");
+    fs::remove_dir_all(&folder).and_then(|()| fs::write(&folder, "no folder")).unwrap();
+    mesh.start(without_main);
+    wait_until("it has caught up", || {
+        mesh.run(&format!("status --stream history {}", mesh.at(&SENDERS)), "").status.success()
+    });
+    assert!(status(&mesh, &[without_main]).1.contains("the stream main is not open"));
+    assert!(status(&mesh, &SENDERS).1.contains(&format!("Member {without_main} does not answer")));
+    save_in_all(&mesh, 2);
+    assert_all_hold(&mesh, 2);
+}
+
 /// Both leaders are then alike, and each stream that they know of is well.
 #[test]
 fn a_stream_that_only_one_follower_knows_of_is_not_overlooked() {
@@ -172,6 +192,26 @@ fn a_drain_closes_what_a_site_sends_at_every_member_and_outlasts_its_leader() {
     }
     save_in_all(&mesh, 2);
     assert_all_hold(&mesh, 2);
+}
+
+#[test]
+fn each_leader_asks_for_the_right_in_that_stream() {
+    let mut mesh = Mesh::init_planned(3, declare);
+    guard_members(&mesh);
+    let [own, other] = ["results", "main"].map(|it| client(&mesh, it, &format!("--stream {it} --submit * --read")));
+    let operator = client(&mesh, "operator", "--admin");
+    mesh.start_groups();
+    let send = format!("send --stream results --to {}", mesh.apis("receiver"));
+    for (count, seat) in [(1, 1), (2, 2)] {
+        for end in [SENDERS, RECEIVERS] {
+            let handover = format!("group handover --to {} {} {operator}", end[seat], mesh.at(&end));
+            wait_until("it leads", || mesh.run(&handover, "").status.success());
+        }
+        mesh.fail(&format!("{send} {other}"), "closed\n", "lacks scree:stream:results:submit");
+        mesh.succeed(&format!("{send} {own}"), "opened\n");
+        let read = format!("read --stream results --at {} {own}", mesh.apis("sender"));
+        assert_eq!(mesh.succeed(&read, ""), "opened\n".repeat(count));
+    }
 }
 
 #[test]
@@ -231,6 +271,7 @@ fn a_stream_is_added_to_groups_that_have_data_one_member_at_a_time() {
         mesh.kill(member);
         mesh.start(member);
         save(&mesh, "main", "sender", seq);
+        wait_until("it calls main well", || mesh.status(member)["main_health"] == "ok");
     }
     save(&mesh, "results", "receiver", 1);
     await_well(&mesh);
