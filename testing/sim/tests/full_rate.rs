@@ -40,7 +40,10 @@ cases! {
     calm: Recipe::build => 3.0, 0.05, 6.5;
     besieged: |mesh| siege(mesh).build() => 23.0, 0.25, 16.0;
     hunted: |mesh| siege(mesh).hunter(2, 400).build() => 55.0, 0.25, 19.0;
-    among_scapegoats_with_every_key: |mesh| steal_keys(scapegoats(mesh).build()) => 3000.0, 3.5, 26.0;
+    among_scapegoats_with_every_key: |mesh| steal_keys(among(mesh, Attack::Scapegoat)) => 3000.0, 3.5, 26.0;
+    among_nurseries: |mesh| among(mesh, Attack::Nursery { packets: 2 }) => 120.0, 1.0, 22.0;
+    among_baits: |mesh| among(mesh, Attack::Bait) => 120.0, 1.0, 22.0;
+    through_blackouts: |mesh| among(mesh, Attack::Blackout) => 300.0, 0.45, 22.0;
     calm_on_a_real_network: |mesh| real_network(mesh).build() => 120.0, 0.2, 16.0;
     besieged_on_a_real_network: |mesh| real_network(siege(mesh)).build() => 1300.0, 0.5, 18.0;
 }
@@ -78,15 +81,15 @@ fn among_scapegoats_on_further_seeds() {
 }
 
 fn wait_among_scapegoats(seed: u64) -> f64 {
-    play(|mesh| scapegoats(mesh).build(), seed, &Bounds { p99_beyond_rtt_ms: f64::INFINITY, ..AMONG_SCAPEGOATS })
+    play(|mesh| among(mesh, Attack::Scapegoat), seed, &Bounds { p99_beyond_rtt_ms: f64::INFINITY, ..AMONG_SCAPEGOATS })
 }
 
 fn siege(mesh: Recipe) -> Recipe {
     mesh.flap().open_siege(400, 10.0, &Attack::main_job())
 }
 
-fn scapegoats(mesh: Recipe) -> Recipe {
-    mesh.flap().open_siege(400, 10.0, &[Attack::Scapegoat])
+fn among(mesh: Recipe, attack: Attack) -> Workload {
+    mesh.flap().open_siege(400, 10.0, &[attack]).build()
 }
 
 /// The gang has had every relay before the start, and forges with their keys.

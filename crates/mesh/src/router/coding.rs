@@ -26,18 +26,26 @@ pub struct Prospect {
     pub miss: f64,
     /// Its round trip, in RTTs.
     pub time: f64,
-    /// The most of the block's paths so far that meet in one of its relays, itself included.
-    pub crowd: usize,
+}
+
+/// A relay or a link whose failure takes several shards at once.
+#[derive(Clone, Copy)]
+pub struct Junction {
+    /// A bit for each of the paths that meet in it.
+    pub paths: u8,
+    pub miss: f64,
 }
 
 impl Demand {
     /// The cheapest code for the first of these paths. It may count on `more`, which are taken to be like the last.
-    pub fn code(&self, paths: &[Prospect], more: usize) -> Code {
+    pub fn code(&self, paths: &[Prospect], junctions: &[Junction], more: usize) -> Code {
         let all: Vec<_> = paths.iter().chain(paths.last().into_iter().cycle().take(more)).copied().collect();
-        let codes =
-            (1..=all.len() as u8).flat_map(|shards| (1..shards.max(2)).map(move |needed| Code { needed, shards }));
-        let fitting = codes.filter(|&code| code == Code::PLAIN || self.fits(code));
-        let priced = fitting.map(|code| (self.price(code, &all[..code.shards.into()]), code));
+        let priced = (1..=all.len()).flat_map(|shards| {
+            let (paths, shortfalls) = (&all[..shards], shortfalls(&all[..shards], junctions));
+            let codes = (1..shards.max(2) as u8).map(move |needed| Code { needed, shards: shards as u8 });
+            let fitting = codes.filter(|&code| code == Code::PLAIN || self.fits(code));
+            fitting.map(move |code| (self.price(code, paths, shortfalls[..code.needed.into()].iter().sum()), code))
+        });
         priced.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(Code::PLAIN, |(_, code)| code)
     }
 
@@ -51,11 +59,8 @@ impl Demand {
         self.bytes.max(self.inflow * f64::from(code.shards))
     }
 
-    fn price(&self, code: Code, paths: &[Prospect]) -> f64 {
+    fn price(&self, code: Code, paths: &[Prospect], miss: f64) -> f64 {
         let (needed, shards) = (usize::from(code.needed), f64::from(code.shards));
-        // One relay's failure is the block's if it has more than the spare shards.
-        let crowded = paths.iter().filter(|it| needed > 1 && it.crowd > paths.len() - needed).map(|it| it.miss / 4.0);
-        let miss = chance_of_fewer(needed, paths.iter().map(|it| it.miss)) + crowded.fold(0.0, f64::max);
         let slowest = paths[..needed].iter().map(|it| it.time).fold(0.0, f64::max);
         let (shard_bytes, header) =
             ((self.block_bytes(code) / needed as f64).min(self.shard_bytes_max), HEADER_BYTES + DETOUR_BYTES);
@@ -69,15 +74,30 @@ impl Demand {
 
 /// The chance that fewer than `needed` shards arrive, if each is missed by itself with its own chance.
 pub fn chance_of_fewer(needed: usize, misses: impl Iterator<Item = f64>) -> f64 {
-    // By the number that have arrived.
+    arrivals(misses)[..needed].iter().sum()
+}
+
+/// The chance that just so many of the shards on these paths arrive. It is for small counts, and overstates them a little.
+fn shortfalls(paths: &[Prospect], junctions: &[Junction]) -> [f64; SHARDS_MAX] {
+    let mut chances = arrivals(paths.iter().map(|it| it.miss));
+    for junction in junctions.iter().filter(|it| (u32::from(it.paths) % (1 << paths.len())).count_ones() > 1) {
+        let others = paths.iter().enumerate().filter(|(place, _)| junction.paths >> place & 1 == 0);
+        let without = arrivals(others.map(|(_, it)| it.miss));
+        chances.iter_mut().zip(without).for_each(|(chance, more)| *chance += junction.miss * more);
+    }
+    chances
+}
+
+/// The same for shards that are missed by themselves.
+fn arrivals(misses: impl Iterator<Item = f64>) -> [f64; SHARDS_MAX] {
     let mut chances = [0.0; SHARDS_MAX];
     chances[0] = 1.0;
     for miss in misses {
-        for count in (0..needed).rev() {
+        for count in (0..SHARDS_MAX).rev() {
             chances[count] = chances[count] * miss + if count > 0 { chances[count - 1] * (1.0 - miss) } else { 0.0 };
         }
     }
-    chances.iter().sum()
+    chances
 }
 
 #[cfg(test)]
@@ -94,7 +114,7 @@ mod tests {
     };
 
     fn code(demand: Demand, miss: f64) -> (u8, u8) {
-        let Code { needed, shards } = demand.code(&[Prospect { miss, time: 1.0, crowd: 1 }], SHARDS_MAX - 1);
+        let Code { needed, shards } = demand.code(&[Prospect { miss, time: 1.0 }], &[], SHARDS_MAX - 1);
         (needed, shards)
     }
 
@@ -109,7 +129,9 @@ mod tests {
 
     #[test]
     fn where_only_two_paths_keep_apart_they_get_copies() {
-        let paths = [1, 1, 2, 3].map(|crowd| Prospect { miss: 0.01, time: 1.0, crowd });
-        assert_eq!(FULL.code(&paths, 0), Code { needed: 1, shards: 2 });
+        let paths = [Prospect { miss: 0.01, time: 1.0 }; 4];
+        let junctions = [Junction { paths: 0b1101, miss: 0.0025 }];
+        assert_eq!(FULL.code(&paths, &junctions, 0), Code { needed: 1, shards: 2 });
+        assert!(FULL.code(&paths, &[], 0).needed > 1);
     }
 }

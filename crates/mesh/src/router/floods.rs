@@ -120,7 +120,8 @@ fn bar_known(map: &Map, flood: &mut Flood, rng: &mut impl Rng) {
     let strength = rng.random::<f64>().sqrt();
     for vertex in GOAL + 1..map.graph.names.len() {
         let busy = if map.reputation.is_busy(vertex) { PRIOR } else { -PRIOR };
-        if strength * (map.reputation.relay(vertex).data_loss_probability + busy) > rng.random() {
+        let doubt = (map.trust.standard_doubt(vertex) + map.reputation.relay(vertex).loss_probability) / 2.0;
+        if strength * (doubt + busy) > rng.random() {
             flood.bar(map.graph.names[vertex]);
         }
     }

@@ -86,6 +86,11 @@ impl Graph {
         path.iter().map(|&edge| self.names[self.head[edge]]).filter(|node| node.is_relay()).collect()
     }
 
+    /// The same as vertices.
+    pub fn vertices(&self, path: &[Edge]) -> Vec<Vertex> {
+        path.iter().map(|&edge| self.head[edge]).filter(|&vertex| vertex > GOAL).collect()
+    }
+
     pub fn renumbering(&self, other: &Graph) -> Renumbering {
         let edges = (0..self.head.len()).map(|edge| self.ends(edge)).map(|[from, to]| other.edge(from, to)).collect();
         Renumbering { vertices: self.names.iter().map(|&name| other.vertex(name)).collect(), edges }
@@ -145,6 +150,10 @@ impl Tree {
 }
 
 impl Renumbering {
+    pub fn vertex(&self, vertex: Vertex) -> Option<Vertex> {
+        self.vertices[vertex]
+    }
+
     pub fn edge(&self, edge: Edge) -> Option<Edge> {
         self.edges[edge]
     }

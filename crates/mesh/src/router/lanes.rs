@@ -7,6 +7,7 @@ use super::graph::{Edge, Renumbering};
 use super::map::Map;
 use super::planner::{Planner, Route, price};
 use super::tuning::*;
+use crate::limits::SHARDS_MAX;
 
 #[derive(Debug, Default)]
 pub struct Lanes {
@@ -59,6 +60,14 @@ impl Lanes {
         }
         self.lanes.sort_by_cached_key(|lane| path_price(map, &[], &lane.route.path).to_bits());
         self.lanes.dedup_by(|one, other| one.route.path == other.route.path);
+        // A code takes the first so many, so each is to be the best beside those before it.
+        let mut before = Vec::new();
+        for index in 1..self.lanes.len() {
+            before.extend(&self.lanes[index - 1].route.path);
+            let prices = self.lanes[index..].iter().map(|lane| path_price(map, &before, &lane.route.path).to_bits());
+            let best = index + prices.position_min().unwrap_or(0);
+            self.lanes.swap(index, best);
+        }
     }
 
     /// The lane with this index is planned if it is the first that is missing.
@@ -67,6 +76,10 @@ impl Lanes {
             self.lanes.extend(Lane::plan(map, planner, &self.others(index)));
         }
         Some(self.lanes.get(index)?.route.path.clone())
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &[Edge]> {
+        self.lanes.iter().map(|lane| &lane.route.path[..])
     }
 
     /// Replaces those that have gone down since the review, up to so many. `None` if no lane is left.
@@ -118,7 +131,11 @@ impl Lanes {
 
 impl Lane {
     fn plan(map: &Map, planner: &mut Planner, others: &[Edge]) -> Option<Lane> {
-        let path = planner.path(map, others, false)?;
+        let mut path = planner.path(map, others, false)?;
+        // However sound the other lanes are, one more on their links adds nothing.
+        if path.iter().all(|edge| others.contains(edge)) {
+            path = planner.path(map, &others.repeat(SHARDS_MAX), false)?;
+        }
         Some(Lane {
             compared_at: map.now,
             price: path_price(map, others, &path),

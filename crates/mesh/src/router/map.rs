@@ -4,6 +4,7 @@ use super::delays::Delays;
 use super::droppers::Droppers;
 use super::graph::{Edge, GOAL, Graph, ORIGIN};
 use super::reputation::Reputation;
+use super::trust::Trust;
 use super::tuning::*;
 
 #[derive(Debug, Default)]
@@ -11,15 +12,18 @@ pub struct Map {
     pub graph: Graph,
     pub delays: Delays,
     pub reputation: Reputation,
+    pub trust: Trust,
     pub droppers: Droppers,
     pub now: f64,
     pub rtt: f64,
+    /// When the latest stall began.
+    pub stalled_at: f64,
     /// When the quickest known path was last sought, and its round trip.
     pub quickest: (f64, f64),
     /// RTTs that a unit of risk costs.
     pub risk_scale: f64,
-    /// The risk of each packet that is staked on a relay, against that relay's loss probability.
-    pub stake_scale: f64,
+    /// The share of their price that doubts have. While nothing is lost, a quicker path is worth a try.
+    pub betrayal_scale: f64,
     /// Whether the stream keeps up just now, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
     /// may be forged or of its own making.
     pub is_at_ease: bool,
@@ -44,11 +48,28 @@ impl Map {
         let rtt = self.fair_rtt();
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * rtt } else { 0.0 };
         let strikes = STRIKE_PRICE * rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
-        let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * rtt } else { 0.0 };
+        // Where nothing else is lost, a longer way round a dropper is worth more.
+        let suspect = if self.is_shunned(edge) {
+            SUSPECT_PRICE * rtt * if self.reputation.is_calm() { 1.5 } else { 1.0 }
+        } else {
+            0.0
+        };
         // An exclusion covers the other two. Where a gang has framed all relays of a cut, the quickest are then taken.
         self.delays.length(edge)
             + self.risk_price(self.reputation.downstream_risk(edge))
+            + BETRAYAL_PRICE * rtt * self.betrayal(edge)
             + excluded.max(strikes + suspect)
+    }
+
+    /// The risk that the link's downstream relay betrays. A stall voids what went before, until the link is heard of again.
+    pub fn betrayal(&self, edge: Edge) -> f64 {
+        let risk = self.betrayal_scale * self.trust.risk(self.graph.head[edge]);
+        let is_void = self.is_after_stall() && self.reputation.heard_at(edge) <= self.stalled_at;
+        if is_void { risk.max(TRAITOR_ODDS_MAX.ln_1p()) + PRIOR } else { risk }
+    }
+
+    pub fn is_after_stall(&self) -> bool {
+        self.now < self.stalled_at + VOID_TIME
     }
 
     pub fn risk_price(&self, risk: f64) -> f64 {
@@ -59,7 +80,7 @@ impl Map {
     /// that has proved. Risks cost more while much is lost, and a full link has to keep up with them.
     pub fn crowding(&self, edge: Edge) -> f64 {
         self.reputation.caution * FULL_PRICE * self.rtt * self.load(edge).min(1.0).powi(6)
-            + self.risk_price(self.stake_scale * self.reputation.exposure(edge))
+            + STAKE_PRICE * self.betrayal_scale * self.rtt * self.trust.exposure(self.graph.head[edge])
     }
 
     pub fn is_shunned(&self, edge: Edge) -> bool {
@@ -104,7 +125,8 @@ mod tests {
         let earlier = map.graph.renumbering(&Graph::default());
         map.delays.renumber(&earlier);
         map.reputation.renumber(&map.graph, &earlier);
-        map.reputation.advance(0.0, map.rtt, 0.0);
+        map.trust.renumber(&earlier, &earlier);
+        map.reputation.advance(0.0, map.rtt, 0.0, PRIOR);
         map.delays.add_flying(&[0], FULL_LOAD * map.rtt);
         map.delays.deviation = deviation;
         map

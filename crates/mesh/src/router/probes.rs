@@ -67,8 +67,8 @@ impl Probes {
     fn quote(&mut self, map: &Map, lanes: &[Vec<NodeId>], shared: &[NodeId]) {
         let (graph, mut overlaps) = (&map.graph, vec![0.0; map.graph.names.len()]);
         for (relay, vertex) in lanes.iter().flatten().filter_map(|relay| Some((relay, graph.vertex(*relay)?))) {
-            overlaps[vertex] =
-                map.rtt * if shared.contains(relay) || overlaps[vertex] > 0.0 { OVERLAP_PRICE } else { MOVE_PRICE };
+            overlaps[vertex] = map.rtt
+                * if shared.contains(relay) || overlaps[vertex] > 0.0 { 2.0 * OVERLAP_PRICE } else { MOVE_PRICE };
         }
         let caution = if map.is_at_ease { PROBE_CAUTION } else { 1.0 };
         let quote = |edge: Edge| {

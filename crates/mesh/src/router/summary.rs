@@ -7,12 +7,14 @@ use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 
 use super::budget::Pace;
-use super::graph::GOAL;
-use super::reputation::Relay;
+use super::graph::{GOAL, Vertex};
 use super::tuning::*;
 use super::{Router, micros, ms};
 use crate::limits::{SHARED_LINKS_MAX, SHARED_RELAYS_MAX};
 use crate::wire::Micros;
+
+/// The beliefs about a relay of which nothing is known.
+const UNKNOWN: [f64; 3] = [PRIOR, PRIOR, 0.0];
 
 /// Every value of it is fit to be imported.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -27,7 +29,7 @@ pub struct Summary {
     deviation: Share,
     /// Those that have last brought an acknowledgement, the latest first.
     links: Vec<(NodeId, NodeId, Micros)>,
-    /// Those about which most is known, each with its loss probability for small packets and for data, and its strikes.
+    /// Those about which most is known, each with its loss probability for small packets, its doubt and its strikes.
     relays: Vec<(NodeId, [Share; 3])>,
 }
 
@@ -48,10 +50,8 @@ impl Router {
         let up = (0..graph.head.len()).filter(|&edge| reputation.is_up(edge));
         let latest = up.k_largest_by_key(SHARED_LINKS_MAX, |&edge| reputation.heard_at(edge).to_bits());
         let link = |edge| (graph.ends(edge)[0], graph.ends(edge)[1], micros(self.map.delays.base(edge)));
-        let unknown = Relay::default().beliefs();
-        let news = |beliefs: [f64; 3]| beliefs.iter().zip(unknown).map(|(it, prior)| (it - prior).abs()).sum::<f64>();
-        let relays =
-            (GOAL + 1..graph.names.len()).map(|vertex| (graph.names[vertex], reputation.relay(vertex).beliefs()));
+        let news = |beliefs: [f64; 3]| beliefs.iter().zip(UNKNOWN).map(|(it, prior)| (it - prior).abs()).sum::<f64>();
+        let relays = (GOAL + 1..graph.names.len()).map(|vertex| (graph.names[vertex], self.beliefs(vertex)));
         let known = relays.k_largest_by_key(SHARED_RELAYS_MAX, |&(_, beliefs)| news(beliefs).to_bits());
         Summary {
             pace: self.budget.export(),
@@ -72,11 +72,12 @@ impl Router {
     /// Goes back to what was known before it. The relays that carried the stream best have since been blamed most.
     pub(super) fn forget_stall(&mut self, now: Instant) {
         if let Some((since, mut summary)) = self.before_stall.take() {
-            let (relays, priors) = (GOAL + 1..self.map.graph.names.len(), Relay::default().beliefs());
-            relays.for_each(|vertex| self.map.reputation.set_beliefs(vertex, priors));
+            (GOAL + 1..self.map.graph.names.len()).for_each(|vertex| self.set_beliefs(vertex, UNKNOWN));
+            self.map.stalled_at = 0.0;
+            self.map.trust.forget_stall();
             // Relays have gone on changing sides.
             let kept = 1.0 / (1.0 + (self.map.now - since) / (2.0 * LONG_MEMORY));
-            for (belief, prior) in summary.relays.iter_mut().flat_map(|(_, beliefs)| beliefs.iter_mut().zip(priors)) {
+            for (belief, prior) in summary.relays.iter_mut().flat_map(|(_, beliefs)| beliefs.iter_mut().zip(UNKNOWN)) {
                 *belief = (prior + kept * (f64::from(*belief) - prior)).into();
             }
             self.import(now, &summary, Duration::ZERO);
@@ -111,10 +112,20 @@ impl Router {
             }
         }
         for &(relay, beliefs) in summary.relays.iter().filter(|(relay, _)| relay.is_relay()) {
-            if let Some(vertex) = map.graph.vertex(relay) {
-                map.reputation.set_beliefs(vertex, beliefs.map(f64::from));
+            if let Some(vertex) = self.map.graph.vertex(relay) {
+                self.set_beliefs(vertex, beliefs.map(f64::from));
             }
         }
+    }
+
+    fn beliefs(&self, vertex: Vertex) -> [f64; 3] {
+        let relay = self.map.reputation.relay(vertex);
+        [relay.loss_probability, self.map.trust.standard_doubt(vertex), relay.strikes]
+    }
+
+    fn set_beliefs(&mut self, vertex: Vertex, [loss_probability, doubt, strikes]: [f64; 3]) {
+        self.map.reputation.set_beliefs(vertex, loss_probability, strikes);
+        self.map.trust.set_standard_doubt(vertex, doubt);
     }
 }
 
