@@ -181,10 +181,11 @@ impl Families {
     }
 
     fn add_traffic(&mut self, traffic: Traffic) {
-        let Traffic { data, data_lost, resends, probes, trials, floods, audits, guaranteed } = traffic;
+        let Traffic { data, data_lost, resends, probes, scouts, trials, floods, audits, guaranteed } = traffic;
         let roles = [
             ("data", data),
             ("probe", probes),
+            ("scout", scouts),
             ("trial", trials),
             ("flood", floods),
             ("audit", audits),

@@ -1,0 +1,198 @@
+//! The evidence on which relays are trusted. A *run* is the packets of data that are sent in a row on one path.
+//!
+//! A run says something of all its relays together. So it is kept for a while, and weighed again as more is learnt of
+//! each of them and of the traitors' [`Habits`].
+
+use std::array::from_fn;
+
+use super::graph::Vertex;
+use super::tuning::*;
+
+/// A run has reached a *level* once it has delivered so many packets without a gap.
+const LENGTHS: [u32; 13] = [0, 1, 2, 3, 4, 6, 8, 11, 16, 23, 32, 45, RUN_PACKETS_MAX];
+const LEVELS: usize = LENGTHS.len();
+pub const RUN_PACKETS_MAX: u32 = u64::BITS;
+
+const STORIES: usize = Story::Broken as usize + 1;
+
+#[derive(Debug, Default)]
+pub struct Run {
+    pub members: Vec<Member>,
+    pub sent: u32,
+    /// A bit for each packet: that has arrived, and that has also kept to its plan and its time.
+    arrived: u64,
+    served: u64,
+    pub loss: Option<Loss>,
+    /// When it last had a packet, and news.
+    pub sent_at: f64,
+    pub heard_at: f64,
+}
+
+#[derive(Debug)]
+pub struct Member {
+    pub vertex: Vertex,
+    /// Factors on the odds that it is a traitor: from this run, and from all later ones.
+    pub evidence: f64,
+    pub hindsight: f64,
+    /// The chance of that without this run.
+    pub doubt: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Loss {
+    pub serial: u64,
+    pub story: Story,
+    /// The link of the plan that the story is about. Link `n` leads to the member `n`.
+    pub link: usize,
+    /// The chance that honest relays would have brought it about.
+    pub accident: f64,
+}
+
+/// What is said of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Story {
+    /// It was down or slow.
+    Outage,
+    /// The packet has left the plan there.
+    Detour,
+    /// It worked, and its downstream node is said to have signed for the packet or is not.
+    Signed,
+    Unsigned,
+    /// The report is cut short or altered there.
+    Broken,
+}
+
+/// How traitors behave, as far as the recent runs show it.
+#[derive(Debug)]
+pub struct Habits {
+    /// The chance that a path with one reaches each level.
+    survival: [f64; LEVELS],
+    /// The share of its losses that it tells each [`Story`] of.
+    stories: [f64; STORIES],
+}
+
+/// What runs have shown of that, each by the chance that it had a traitor.
+#[derive(Default)]
+pub struct Tally {
+    /// Runs by their level: all, and those that have failed.
+    ended: [f64; LEVELS],
+    failed: [f64; LEVELS],
+    stories: [f64; STORIES],
+}
+
+impl Run {
+    pub fn new(relays: &[Vertex]) -> Run {
+        let member = |&vertex| Member { vertex, evidence: 1.0, hindsight: 1.0, doubt: 0.0 };
+        Run { members: relays.iter().map(member).collect(), ..Run::default() }
+    }
+
+    pub fn handle_arrival(&mut self, place: u32, is_served: bool) {
+        self.arrived |= 1 << place;
+        self.served |= u64::from(is_served) << place;
+    }
+
+    /// Finds each member's evidence from the doubts about the others, by Bayes' rule.
+    pub fn weigh(&mut self, habits: &Habits, prior: f64, tally: &mut Tally) {
+        let (level, members) = (self.level(), &mut self.members);
+        let soundness: f64 = members.iter().map(|it| 1.0 - it.doubt).product();
+        let survival = habits.survival[level];
+        if let Some(loss) = self.loss {
+            let fits = |member: usize| habits.stories[loss.story as usize] * loss.fit(member);
+            let failing = match self.sent {
+                0 => HAZARD_PRIOR,
+                _ => survival - habits.survival.get(level + 1).unwrap_or(&0.0),
+            };
+            let (doubts, traitors): (Vec<_>, f64) =
+                (members.iter().map(|it| it.doubt).collect(), members.iter().map(|it| it.doubt).sum());
+            // The gang chooses which of its members the report points to.
+            let by = |member: usize, others: f64| failing * fits(member) / (1.0 + others);
+            // Even a relay that has just delivered may have changed sides since.
+            let turned = |member: usize| TURN_CHANCE * prior * fits(member);
+            let by_chance = loss.accident + (0..doubts.len()).map(turned).sum::<f64>();
+            let betrayed: f64 = doubts.iter().enumerate().map(|(it, doubt)| doubt * by(it, traitors - doubt)).sum();
+            let total = betrayed + soundness * by_chance;
+            for (place, member) in members.iter_mut().enumerate() {
+                let (rest, rest_sound) = (traitors - member.doubt, soundness / (1.0 - member.doubt));
+                let by_others = |more: f64| -> f64 {
+                    let others = doubts.iter().enumerate().filter(|&(other, _)| other != place);
+                    others.map(|(other, doubt)| doubt * by(other, rest - doubt + more)).sum()
+                };
+                let if_traitor = by(place, rest) + by_others(1.0) + soundness * turned(place) / member.doubt;
+                let if_honest = by_others(0.0) + rest_sound * (by_chance - turned(place));
+                member.evidence = (if_traitor / if_honest).max(member.least_evidence(prior, ACQUITTED_ODDS));
+            }
+            tally.stories[loss.story as usize] += betrayed / total;
+            if self.sent > 0 {
+                tally.ended[level] += betrayed / total;
+                tally.failed[level] += betrayed / total;
+            }
+        } else {
+            let total = |soundness: f64| soundness + (1.0 - soundness) * survival;
+            members.iter_mut().for_each(|it| {
+                it.evidence = (survival / total(soundness / (1.0 - it.doubt))).max(it.least_evidence(prior, survival))
+            });
+            // Only other runs can show that this one had a traitor. Else honest relays would pass for ever more patient ones.
+            let known = (members.iter().map(|it| it.doubt).fold(prior, f64::max) - prior) / (1.0 - prior);
+            tally.ended[level] += (1.0 - soundness / total(soundness)) * known;
+        }
+    }
+
+    /// Only what was served before the first gap counts.
+    fn level(&self) -> usize {
+        let length = (self.served & self.arrived & !self.arrived.wrapping_add(1)).count_ones();
+        LENGTHS.partition_point(|&least| least <= length) - 1
+    }
+}
+
+impl Member {
+    /// That leaves it this `share` of an unknown relay's odds. Many small signs prove no more than one.
+    fn least_evidence(&self, prior: f64, share: f64) -> f64 {
+        (share * prior / (1.0 - prior) * (1.0 - self.doubt) / self.doubt).min(1.0)
+    }
+}
+
+impl Loss {
+    /// The chance that the story is about this link, if that member tells it. One before the link can forge the report,
+    /// and one after it can answer too late.
+    fn fit(&self, member: usize) -> f64 {
+        let [before, upstream, downstream, after] = match self.story {
+            Story::Outage | Story::Unsigned => [0.03, 0.8, 0.15, 0.0],
+            Story::Detour => [0.03, 0.75, 0.15, 0.03],
+            Story::Signed => [0.03, 0.2, 0.65, 0.05],
+            Story::Broken => [0.03, 0.5, 0.5, 0.0],
+        };
+        match member as isize - self.link as isize {
+            ..-1 => before,
+            -1 => upstream,
+            0 => downstream,
+            1.. => after,
+        }
+    }
+}
+
+impl Habits {
+    pub fn new(tally: &Tally) -> Habits {
+        let (mut survival, mut reached) = ([1.0; LEVELS], tally.ended.iter().sum::<f64>());
+        for level in 0..LEVELS - 1 {
+            // A run that was merely left at a level says nothing of it.
+            reached = (reached - tally.ended[level]).max(0.0);
+            let hazard =
+                (tally.failed[level] + HAZARD_PRIOR * PRIOR_RUNS) / (tally.failed[level] + reached + PRIOR_RUNS);
+            survival[level + 1] = survival[level] * (1.0 - hazard);
+        }
+        let told = |story: usize| tally.stories[story] + PRIOR_STORIES / STORIES as f64;
+        let stories = from_fn(|story| told(story) / (0..STORIES).map(told).sum::<f64>());
+        Habits { survival, stories }
+    }
+
+    /// The packets within which nearly all paths with a traitor fail.
+    pub fn test_length(&self) -> u32 {
+        LENGTHS[self.survival.iter().position(|&share| share < TEST_SURVIVAL).unwrap_or(LEVELS - 1)]
+    }
+}
+
+impl Default for Habits {
+    fn default() -> Habits {
+        Habits::new(&Tally::default())
+    }
+}
