@@ -19,11 +19,12 @@ impl Router {
         let accident = match () {
             // Honest relays discard what a full link has no room for.
             _ if map.delays.fill(edge) > SPARE_FILL && map.delays.was_full_lately(edge) => 1.0,
-            _ if flight.arrived_at.is_some() => PRIOR,
             // An excuse is worth as much as the chance that it is true.
             _ if is_excused => OUTAGE_LOSS_CHANCE * flight.outage,
             _ => ACCIDENT_CHANCE,
         };
+        // An accident far more often takes only the answer.
+        let accident = if flight.arrived_at.is_some() { (accident / OUTAGE_LOSS_CHANCE).min(1.0) } else { accident };
         if flight.turn.is_some() || !is_excused {
             let loss = Loss { serial, story, link, accident };
             map.trust.handle_loss(flight.turn, &map.graph.vertices(&flight.path), loss, flight.sent_at);

@@ -16,8 +16,6 @@ pub struct Map {
     pub droppers: Droppers,
     pub now: f64,
     pub rtt: f64,
-    /// When the latest stall began.
-    pub stalled_at: f64,
     /// When the quickest known path was last sought, and its round trip.
     pub quickest: (f64, f64),
     /// RTTs that a unit of risk costs.
@@ -48,28 +46,12 @@ impl Map {
         let rtt = self.fair_rtt();
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * rtt } else { 0.0 };
         let strikes = STRIKE_PRICE * rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
-        // Where nothing else is lost, a longer way round a dropper is worth more.
-        let suspect = if self.is_shunned(edge) {
-            SUSPECT_PRICE * rtt * if self.reputation.is_calm() { 1.5 } else { 1.0 }
-        } else {
-            0.0
-        };
+        let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * rtt } else { 0.0 };
         // An exclusion covers the other two. Where a gang has framed all relays of a cut, the quickest are then taken.
         self.delays.length(edge)
             + self.risk_price(self.reputation.downstream_risk(edge))
-            + BETRAYAL_PRICE * rtt * self.betrayal(edge)
+            + BETRAYAL_PRICE * rtt * self.betrayal_scale * self.trust.risk(self.graph.head[edge])
             + excluded.max(strikes + suspect)
-    }
-
-    /// The risk that the link's downstream relay betrays. A stall voids what went before, until the link is heard of again.
-    pub fn betrayal(&self, edge: Edge) -> f64 {
-        let risk = self.betrayal_scale * self.trust.risk(self.graph.head[edge]);
-        let is_void = self.is_after_stall() && self.reputation.heard_at(edge) <= self.stalled_at;
-        if is_void { risk.max(TRAITOR_ODDS_MAX.ln_1p()) + PRIOR } else { risk }
-    }
-
-    pub fn is_after_stall(&self) -> bool {
-        self.now < self.stalled_at + VOID_TIME
     }
 
     pub fn risk_price(&self, risk: f64) -> f64 {

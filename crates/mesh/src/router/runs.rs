@@ -139,8 +139,7 @@ impl Run {
 
     /// Only what was served before the first gap counts.
     fn level(&self) -> usize {
-        let length = (self.served & self.arrived & !self.arrived.wrapping_add(1)).count_ones();
-        LENGTHS.partition_point(|&least| least <= length) - 1
+        level((self.served & self.arrived & !self.arrived.wrapping_add(1)).count_ones())
     }
 }
 
@@ -185,6 +184,11 @@ impl Habits {
         Habits { survival, stories }
     }
 
+    /// The chance that a path with a traitor loses one of so many packets, against that of a whole run.
+    pub fn failing_within(&self, packets: u32) -> f64 {
+        1.0 - self.survival[level(packets)]
+    }
+
     /// The packets within which nearly all paths with a traitor fail.
     pub fn test_length(&self) -> u32 {
         LENGTHS[self.survival.iter().position(|&share| share < TEST_SURVIVAL).unwrap_or(LEVELS - 1)]
@@ -195,4 +199,8 @@ impl Default for Habits {
     fn default() -> Habits {
         Habits::new(&Tally::default())
     }
+}
+
+fn level(packets: u32) -> usize {
+    LENGTHS.partition_point(|&least| least <= packets) - 1
 }

@@ -21,6 +21,8 @@ pub struct Scouts {
     waiting: VecDeque<(Vec<Edge>, f64)>,
     /// The packets that they may send.
     credit: f64,
+    /// The packets that they have lately sent for each shard.
+    pub share: f64,
     /// The likeliest paths from the origin, and to the far end.
     trees: [Tree; 2],
     surveyed_at: f64,
@@ -60,7 +62,9 @@ impl Scouts {
             (scout.packets_left, scout.sent_at, self.credit) = (scout.packets_left - 1, map.now, self.credit - 1.0);
             scout.route.clone()
         };
-        self.scouts.iter_mut().filter(|scout| scout.lane == lane).map(send).collect()
+        let routes = self.scouts.iter_mut().filter(|scout| scout.lane == lane).map(send).collect_vec();
+        self.share += (routes.len() as f64 - self.share) / (RECENT_RTTS * MEAN_PACKETS);
+        routes
     }
 
     /// A path for a later scout, which is to be probed now.
@@ -100,7 +104,8 @@ impl Scouts {
             let chance = (to.distance[ORIGIN] - from.distance[vertex] - to.distance[vertex]).exp();
             (chance * map.trust.doubt(vertex) * (1.0 + rng.random::<f64>()), vertex)
         });
-        let ranked = worths.filter(|&(worth, _)| worth > 0.0).map(|(worth, vertex)| (worth.to_bits(), vertex));
+        let ranked =
+            worths.filter(|&(worth, _)| worth > SCOUT_WORTH_MIN).map(|(worth, vertex)| (worth.to_bits(), vertex));
         self.targets = ranked.k_largest(2 * SCOUTS_MAX).map(|(_, vertex)| vertex).rev().collect();
         self.surveyed_at = map.now;
     }

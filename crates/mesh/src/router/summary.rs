@@ -73,7 +73,6 @@ impl Router {
     pub(super) fn forget_stall(&mut self, now: Instant) {
         if let Some((since, mut summary)) = self.before_stall.take() {
             (GOAL + 1..self.map.graph.names.len()).for_each(|vertex| self.set_beliefs(vertex, UNKNOWN));
-            self.map.stalled_at = 0.0;
             self.map.trust.forget_stall();
             // Relays have gone on changing sides.
             let kept = 1.0 / (1.0 + (self.map.now - since) / (2.0 * LONG_MEMORY));

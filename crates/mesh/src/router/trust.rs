@@ -20,8 +20,8 @@ pub struct Trust {
     /// By the serial of their first packet, and that of the latest on each path.
     runs: BTreeMap<u64, Run>,
     latest: BTreeMap<Vec<Vertex>, u64>,
-    /// When each link has last had a loss that counted. An endpoint is `None`.
-    lost_at: BTreeMap<[Option<Vertex>; 2], f64>,
+    /// When each link has last had a loss that counted. `None` stands for the endpoints' links.
+    lost_at: BTreeMap<Option<[Vertex; 2]>, f64>,
     pub habits: Habits,
     /// The logarithm of the odds that an unknown relay betrays, against [`TRAITOR_ODDS_FIRST`].
     suspicion: f64,
@@ -32,8 +32,6 @@ pub struct Trust {
     weighed_at: f64,
     /// A loss has yet to be weighed.
     has_news: bool,
-    /// What counts as one packet of a stake.
-    packet_bytes: f64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,8 +42,8 @@ struct Relay {
     /// These two follow from that.
     doubt: f64,
     risk: f64,
-    /// Data that is planned through it and has no fate yet.
-    stake_bytes: f64,
+    /// The shards that are planned through it and have no fate yet.
+    stake: u32,
 }
 
 /// A factor on the odds that a relay is a traitor at some time.
@@ -74,10 +72,8 @@ impl Trust {
         self.weigh();
     }
 
-    /// The stream wants this `rate`.
-    pub fn advance(&mut self, now: f64, rtt: f64, rate: f64, loss: f64) {
-        self.loss = loss;
-        (self.now, self.rtt, self.packet_bytes) = (now, rtt, rate.max(PACKET_MIN));
+    pub fn advance(&mut self, now: f64, rtt: f64, loss: f64) {
+        (self.now, self.rtt, self.loss) = (now, rtt, loss);
         if now >= self.weighed_at + if self.has_news { 2.0 * SURVEY_INTERVAL } else { IDLE_INTERVAL } {
             self.weigh();
         }
@@ -98,13 +94,14 @@ impl Trust {
     }
 
     pub fn is_staked(&self, vertex: Vertex) -> bool {
-        self.relays[vertex].stake_bytes >= 1.0
+        self.relays[vertex].stake > 0
     }
 
-    /// The packets that are at risk on it. So what a relay may hold grows as it delivers.
+    /// The risk that it betrays the next packet, after those that it holds. So a doubtful relay is given no more than
+    /// traitors have been seen to serve.
     pub fn exposure(&self, vertex: Vertex) -> f64 {
-        let Relay { doubt, stake_bytes, .. } = self.relays[vertex];
-        stake_bytes.max(0.0) / self.packet_bytes * doubt * doubt.sqrt().sqrt()
+        let Relay { risk, stake, .. } = self.relays[vertex];
+        if stake == 0 { 0.0 } else { risk * self.habits.failing_within(stake + 1) }
     }
 
     /// Its doubt if unknown relays had that of [`PRIOR`]. It is for whoever has not learnt what they have.
@@ -122,8 +119,10 @@ impl Trust {
         (self.runs, self.latest) = Default::default();
     }
 
-    pub fn add_stake(&mut self, relays: &[Vertex], bytes: f64) {
-        relays.iter().for_each(|&vertex| self.relays[vertex].stake_bytes += bytes);
+    pub fn add_stake(&mut self, relays: &[Vertex], shards: i32) {
+        for &vertex in relays {
+            self.relays[vertex].stake = self.relays[vertex].stake.saturating_add_signed(shards);
+        }
     }
 
     /// A packet of data leaves. A trickle proves little however long it lasts, since a pause ends the run.
@@ -146,19 +145,19 @@ impl Trust {
         }
     }
 
-    /// Any acknowledgement says that it has arrived. Then it was hardly betrayed, whatever its report has said.
-    pub fn handle_word(&mut self, serial: u64, turn: Turn) {
-        for id in [turn.run, serial] {
+    /// A packet that was said to be lost has turned up, which makes an accident so much likelier.
+    pub fn handle_found(&mut self, serial: u64, turn: Option<Turn>, gain: f64) {
+        for id in turn.map(|turn| turn.run).into_iter().filter(|&id| id != serial).chain([serial]) {
             let loss = self.runs.get_mut(&id).and_then(|run| run.loss.as_mut()).filter(|loss| loss.serial == serial);
-            loss.into_iter().for_each(|loss| loss.accident = loss.accident.max(PRIOR));
+            loss.into_iter().for_each(|loss| loss.accident = (gain * loss.accident).min(1.0));
         }
     }
 
     /// It ends the packet's run. If that has ended, or there is none, the loss counts by itself.
     pub fn handle_loss(&mut self, turn: Option<Turn>, relays: &[Vertex], mut loss: Loss, sent_at: f64) {
-        let (now, end) = (self.now, |place: usize| relays.get(place).copied());
-        let lost_at = self.lost_at.entry([loss.link.wrapping_sub(1), loss.link].map(end)).or_default();
-        // One accident takes all that is under way on its link.
+        // One accident takes all that is under way on its link, and an endpoint's stall all on any of its links.
+        let link = (1..relays.len()).contains(&loss.link).then(|| [relays[loss.link - 1], relays[loss.link]]);
+        let (now, lost_at) = (self.now, self.lost_at.entry(link).or_default());
         (*lost_at, loss.accident) = if sent_at < *lost_at { (*lost_at, 1.0) } else { (now, loss.accident) };
         let run = match turn.and_then(|turn| self.runs.get_mut(&turn.run)) {
             Some(run) if run.loss.is_none() => run,
@@ -223,7 +222,10 @@ impl Trust {
     /// To the mean of the doubts, by one step of Newton's method.
     fn fit_prior(&mut self) {
         let (prior_odds, prior) = (self.prior_odds(), self.prior());
-        let surprises = self.relays.iter().map(|relay| chance(prior_odds * relay.evidence.factor) - prior);
+        // The gang chooses whom its reports spare.
+        let is_telling = |relay: &&Relay| !(ACQUITTED_ODDS.powf(1.5)..1.0).contains(&relay.evidence.factor);
+        let surprises =
+            self.relays.iter().filter(is_telling).map(|relay| chance(prior_odds * relay.evidence.factor) - prior);
         let (sum, squares) = surprises.fold((0.0, 0.0), |(sum, squares), it| (sum + it, squares + it * it));
         let step = (sum - self.suspicion / 2.0) / (1.0 + squares);
         // A gang's excuses must not keep it low while most runs fail.
@@ -231,7 +233,7 @@ impl Trust {
             .runs
             .values()
             .filter(|run| run.sent > 0 && run.heard_at > 0.0)
-            .map(|run| f64::from(run.loss.is_some()));
+            .map(|run| run.loss.map_or(0.0, |loss| 1.0 - loss.accident));
         let (failed, all) = failed.fold((0.0, PRIOR_RUNS), |(failed, all), it| (failed + it, all + 1.0));
         let least = odds(
             chance(TRAITOR_ODDS_MAX)
@@ -271,4 +273,134 @@ fn odds(chance: f64) -> f64 {
 
 fn chance(odds: f64) -> f64 {
     odds / (1.0 + odds)
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::NodeId;
+
+    use super::super::graph::Graph;
+    use super::super::runs::Story;
+    use super::*;
+
+    /// Of 200 relays, which are the vertices from 2 on.
+    struct Mesh {
+        trust: Trust,
+        serial: u64,
+    }
+
+    impl Mesh {
+        fn new() -> Mesh {
+            let links = (0..200).map(|it| (NodeId::SENDER, NodeId::relay(it)));
+            let earlier = Graph::new([NodeId::SENDER, NodeId::RECEIVER], links).renumbering(&Graph::default());
+            let mut mesh = Mesh { trust: Trust::default(), serial: 0 };
+            mesh.trust.renumber(&earlier, &earlier);
+            mesh.wait(LONG_MEMORY);
+            mesh
+        }
+
+        /// Two relays in three have served so many packets and then failed with that story. Relay 2 leads to each.
+        fn among_traitors(patience: u32, story: Story) -> Mesh {
+            let mut mesh = Mesh::new();
+            for relay in 3..153 {
+                mesh.serve(&[2, relay, 201], if relay % 3 == 0 { RUN_PACKETS_MAX } else { patience });
+                (relay % 3 > 0).then(|| mesh.lose(&[2, relay, 201], story, if story == Story::Signed { 1 } else { 2 }));
+                mesh.wait(10.0);
+            }
+            mesh.wait(IDLE_INTERVAL);
+            mesh
+        }
+
+        fn wait(&mut self, time: f64) {
+            self.trust.advance(self.trust.now + time, 40.0, 0.0);
+        }
+
+        fn send(&mut self, relays: &[Vertex]) -> Turn {
+            self.serial += 1;
+            self.trust.handle_sent(self.serial, relays.into())
+        }
+
+        fn serve(&mut self, relays: &[Vertex], packets: u32) {
+            for _ in 0..packets {
+                let turn = self.send(relays);
+                self.trust.handle_delivered(turn, true);
+            }
+        }
+
+        fn lose(&mut self, relays: &[Vertex], story: Story, link: usize) -> Turn {
+            let (turn, accident) = (self.send(relays), if story == Story::Outage { 0.01 } else { ACCIDENT_CHANCE });
+            self.trust.handle_loss(
+                Some(turn),
+                relays,
+                Loss { serial: self.serial, story, link, accident },
+                self.trust.now,
+            );
+            turn
+        }
+
+        fn doubt(&mut self, relay: Vertex) -> f64 {
+            (0..3).for_each(|_| self.wait(IDLE_INTERVAL));
+            self.trust.doubt(relay)
+        }
+    }
+
+    #[test]
+    fn unknown_relays_are_doubted_as_much_as_others_have_betrayed_whatever_their_story() {
+        let mut harmless = Mesh::new();
+        (2..152).for_each(|relay| harmless.serve(&[relay], RUN_PACKETS_MAX));
+        assert!(harmless.doubt(199) < 0.03);
+        for story in [Story::Signed, Story::Outage] {
+            let mut hostile = Mesh::among_traitors(2, story);
+            let doubts = [199, 150, 151].map(|relay| hostile.doubt(relay));
+            assert!((0.55..0.75).contains(&doubts[0]) && doubts[1] < 0.05 && doubts[2] > 0.9, "{story:?} {doubts:?}");
+        }
+    }
+
+    #[test]
+    fn a_run_counts_only_beyond_what_traitors_have_served() {
+        let [hasty, patient] = [2, 20].map(|patience| {
+            let mut mesh = Mesh::among_traitors(patience, Story::Signed);
+            mesh.serve(&[199], 10);
+            (mesh.doubt(199), mesh.trust.habits.test_length())
+        });
+        assert!(hasty.0 < 0.1 && patient.0 > 0.5 && [hasty.1, patient.1] == [3, 23], "{hasty:?} {patient:?}");
+    }
+
+    #[test]
+    fn many_short_runs_prove_no_more_than_one() {
+        let mut mesh = Mesh::among_traitors(20, Story::Signed);
+        (160..190).for_each(|relay| _ = mesh.lose(&[2, relay, 201], Story::Signed, 1));
+        for _ in 0..10 {
+            mesh.serve(&[199], 5);
+            mesh.wait(100.0);
+        }
+        assert!(mesh.doubt(199) > 0.5, "{}", mesh.doubt(199));
+    }
+
+    #[test]
+    fn what_is_served_after_a_gap_proves_nothing() {
+        let mut mesh = Mesh::among_traitors(2, Story::Signed);
+        mesh.send(&[199]);
+        mesh.serve(&[199], 20);
+        assert!(mesh.doubt(199) > 0.5);
+    }
+
+    #[test]
+    fn a_framed_relay_is_cleared_once_its_accuser_has_failed_elsewhere() {
+        let mut mesh = Mesh::among_traitors(2, Story::Signed);
+        mesh.lose(&[198, 199, 201], Story::Broken, 1);
+        let framed = mesh.doubt(199);
+        mesh.lose(&[2, 198, 201], Story::Signed, 1);
+        assert!(mesh.doubt(199) < framed - 0.03 && mesh.doubt(198) > 0.95, "{framed} {}", mesh.doubt(199));
+    }
+
+    #[test]
+    fn a_loss_that_turns_up_after_all_leaves_a_proof_standing() {
+        let mut mesh = Mesh::among_traitors(2, Story::Signed);
+        mesh.serve(&[2, 199, 201], 10);
+        let turn = mesh.lose(&[2, 199, 201], Story::Signed, 1);
+        assert!(mesh.doubt(199) > 0.7);
+        mesh.trust.handle_found(mesh.serial, Some(turn), f64::INFINITY);
+        assert!(mesh.doubt(199) < 0.1, "{}", mesh.doubt(199));
+    }
 }
