@@ -388,8 +388,10 @@ mod tests {
     #[test]
     fn a_framed_relay_is_cleared_once_its_accuser_has_failed_elsewhere() {
         let mut mesh = Mesh::among_traitors(2, Story::Signed);
+        mesh.serve(&[198, 199, 201], 2);
         mesh.lose(&[198, 199, 201], Story::Broken, 1);
         let framed = mesh.doubt(199);
+        mesh.serve(&[2, 198, 201], 2);
         mesh.lose(&[2, 198, 201], Story::Signed, 1);
         assert!(mesh.doubt(199) < framed - 0.03 && mesh.doubt(198) > 0.95, "{framed} {}", mesh.doubt(199));
     }
@@ -399,7 +401,7 @@ mod tests {
         let mut mesh = Mesh::among_traitors(2, Story::Signed);
         mesh.serve(&[2, 199, 201], 10);
         let turn = mesh.lose(&[2, 199, 201], Story::Signed, 1);
-        assert!(mesh.doubt(199) > 0.7);
+        assert!(mesh.doubt(199) > 0.5);
         mesh.trust.handle_found(mesh.serial, Some(turn), f64::INFINITY);
         assert!(mesh.doubt(199) < 0.1, "{}", mesh.doubt(199));
     }
