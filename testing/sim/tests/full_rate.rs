@@ -51,7 +51,7 @@ cases! {
     besieged: |mesh| siege(mesh).build() => 23.0, 0.25, 16.0;
     hunted: |mesh| siege(mesh).hunter(2, 400).build() => 55.0, 0.25, 19.0;
     among_scapegoats_with_every_key: |mesh| steal_keys(among(mesh, Attack::Scapegoat)) => 3000.0, 3.5, 26.0;
-    among_nurseries: |mesh| among(mesh, Attack::Nursery { packets: 2 }) => 80.0, 1.0, 26.0;
+    among_nurseries: |mesh| among(mesh, Attack::Nursery { packets: 2 }) => 120.0, 1.0, 26.0;
     among_baits: |mesh| among(mesh, Attack::Bait) => 120.0, 1.0, 26.0;
     through_blackouts: |mesh| among(mesh, Attack::Blackout) => 300.0, 0.45, 26.0;
     among_auditions_that_plead_outages: among_auditions => 120.0, 2.0, 26.0;

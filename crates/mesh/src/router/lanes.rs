@@ -5,9 +5,8 @@ use itertools::Itertools;
 
 use super::graph::{Edge, Renumbering};
 use super::map::Map;
-use super::planner::{Planner, Route, price};
+use super::planner::{Aim, Planner, Route, price};
 use super::tuning::*;
-use crate::limits::SHARDS_MAX;
 
 #[derive(Debug, Default)]
 pub struct Lanes {
@@ -54,7 +53,7 @@ impl Lanes {
                 if let Some(rival) = Lane::plan(map, planner, &others).filter(|rival| rival.price + margin < price) {
                     *lane = rival;
                 } else if is_due {
-                    self.candidate = planner.path(map, &others, true).filter(|path| *path != lane.route.path);
+                    self.candidate = planner.path(map, &others, Aim::Bold).filter(|path| *path != lane.route.path);
                 }
             }
         }
@@ -131,10 +130,10 @@ impl Lanes {
 
 impl Lane {
     fn plan(map: &Map, planner: &mut Planner, others: &[Edge]) -> Option<Lane> {
-        let mut path = planner.path(map, others, false)?;
+        let mut path = planner.path(map, others, Aim::Usual)?;
         // However sound the other lanes are, one more on their links adds nothing.
         if path.iter().all(|edge| others.contains(edge)) {
-            path = planner.path(map, &others.repeat(SHARDS_MAX), false)?;
+            path = planner.path(map, others, Aim::Apart)?;
         }
         Some(Lane {
             compared_at: map.now,

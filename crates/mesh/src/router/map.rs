@@ -45,7 +45,9 @@ impl Map {
     pub fn price_if_up(&self, edge: Edge) -> f64 {
         let rtt = self.fair_rtt();
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * rtt } else { 0.0 };
-        let strikes = STRIKE_PRICE * rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
+        // Where links flap or fill, every busy relay has a strike. Further ones count if drops may be its own.
+        let strikes_max = if self.is_at_ease && self.droppers.is_possible(self.graph.head[edge]) { 3.0 } else { 1.0 };
+        let strikes = STRIKE_PRICE * rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(strikes_max);
         let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * rtt } else { 0.0 };
         // An exclusion covers the other two. Where a gang has framed all relays of a cut, the quickest are then taken.
         self.delays.length(edge)
@@ -107,6 +109,7 @@ mod tests {
         let earlier = map.graph.renumbering(&Graph::default());
         map.delays.renumber(&earlier);
         map.reputation.renumber(&map.graph, &earlier);
+        map.droppers.renumber(&earlier);
         map.trust.renumber(&earlier, &earlier);
         map.reputation.advance(0.0, map.rtt, 0.0, PRIOR);
         map.delays.add_flying(&[0], FULL_LOAD * map.rtt);

@@ -69,6 +69,8 @@ pub struct Habits {
     survival: [f64; LEVELS],
     /// The share of its losses that it tells each [`Story`] of.
     stories: [f64; STORIES],
+    /// The share of its packets that it loses.
+    pub harm: f64,
 }
 
 /// What runs have shown of that, each by the chance that it had a traitor.
@@ -77,6 +79,12 @@ pub struct Tally {
     /// Runs by their level: all, and those that have failed.
     ended: [f64; LEVELS],
     failed: [f64; LEVELS],
+    /// Whoever was on them: those that no accident is known to have ended, and those that the usual traitor would have.
+    pub lost: f64,
+    pub passed: f64,
+    /// Packets: all, and those that are missing from failed runs.
+    sent: f64,
+    missing: f64,
     stories: [f64; STORIES],
 }
 
@@ -119,21 +127,28 @@ impl Run {
                 };
                 let if_traitor = by(place, rest) + by_others(1.0) + soundness * turned(place) / member.doubt;
                 let if_honest = by_others(0.0) + rest_sound * (by_chance - turned(place));
-                member.evidence = (if_traitor / if_honest).max(member.least_evidence(prior, ACQUITTED_ODDS));
+                member.evidence =
+                    (if_traitor / if_honest).max(member.least_evidence(prior, survival.min(ACQUITTED_ODDS)));
             }
             tally.stories[loss.story as usize] += betrayed / total;
             if self.sent > 0 {
                 tally.ended[level] += betrayed / total;
                 tally.failed[level] += betrayed / total;
+                tally.sent += betrayed / total * f64::from(self.sent);
+                tally.missing += betrayed / total * f64::from(self.sent - self.arrived.count_ones());
+                tally.lost += 1.0 - loss.accident;
             }
         } else {
             let total = |soundness: f64| soundness + (1.0 - soundness) * survival;
             members.iter_mut().for_each(|it| {
                 it.evidence = (survival / total(soundness / (1.0 - it.doubt))).max(it.least_evidence(prior, survival))
             });
+            tally.passed += 1.0 - (1.0 - HAZARD_PRIOR).powi(level as i32);
             // Only other runs can show that this one had a traitor. Else honest relays would pass for ever more patient ones.
             let known = (members.iter().map(|it| it.doubt).fold(prior, f64::max) - prior) / (1.0 - prior);
-            tally.ended[level] += (1.0 - soundness / total(soundness)) * known;
+            let weight = (1.0 - soundness / total(soundness)) * known;
+            tally.ended[level] += weight;
+            tally.sent += weight * f64::from(self.arrived.count_ones());
         }
     }
 
@@ -181,7 +196,8 @@ impl Habits {
         }
         let told = |story: usize| tally.stories[story] + PRIOR_STORIES / STORIES as f64;
         let stories = from_fn(|story| told(story) / (0..STORIES).map(told).sum::<f64>());
-        Habits { survival, stories }
+        let harm = (tally.missing + HARM_FULL * MEAN_PACKETS / 4.0) / (tally.sent + MEAN_PACKETS / 4.0);
+        Habits { survival, stories, harm }
     }
 
     /// The chance that a path with a traitor loses one of so many packets, against that of a whole run.

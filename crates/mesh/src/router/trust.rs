@@ -25,8 +25,6 @@ pub struct Trust {
     pub habits: Habits,
     /// The logarithm of the odds that an unknown relay betrays, against [`TRAITOR_ODDS_FIRST`].
     suspicion: f64,
-    /// The share of data that is lost.
-    loss: f64,
     now: f64,
     rtt: f64,
     weighed_at: f64,
@@ -72,8 +70,8 @@ impl Trust {
         self.weigh();
     }
 
-    pub fn advance(&mut self, now: f64, rtt: f64, loss: f64) {
-        (self.now, self.rtt, self.loss) = (now, rtt, loss);
+    pub fn advance(&mut self, now: f64, rtt: f64) {
+        (self.now, self.rtt) = (now, rtt);
         if now >= self.weighed_at + if self.has_news { 2.0 * SURVEY_INTERVAL } else { IDLE_INTERVAL } {
             self.weigh();
         }
@@ -82,6 +80,12 @@ impl Trust {
     /// The doubt about an unknown relay.
     pub fn prior(&self) -> f64 {
         chance(self.prior_odds())
+    }
+
+    /// From 0 to 1: how much it matters that relays are proved. A few traitors do not, nor do those that lose little.
+    pub fn wariness(&self) -> f64 {
+        let harm = (self.habits.harm / HARM_FULL).min(1.0);
+        (self.prior() / WARY_SHARE).min(1.0).powi(3) * harm * harm
     }
 
     pub fn doubt(&self, vertex: Vertex) -> f64 {
@@ -209,7 +213,7 @@ impl Trust {
 
         (self.habits, self.has_news, self.weighed_at) = (Habits::new(&tally), false, now);
         self.relays.iter_mut().for_each(|relay| relay.evidence = Evidence::new(relay.evidence.as_of(now, prior), now));
-        self.fit_prior();
+        self.fit_prior(&tally);
         let prior_odds = self.prior_odds();
         for relay in self.relays.iter_mut().skip(GOAL + 1) {
             relay.doubt = chance(prior_odds * relay.evidence.factor).min(1.0 - CHANCE_MIN);
@@ -220,7 +224,7 @@ impl Trust {
     }
 
     /// To the mean of the doubts, by one step of Newton's method.
-    fn fit_prior(&mut self) {
+    fn fit_prior(&mut self, tally: &Tally) {
         let (prior_odds, prior) = (self.prior_odds(), self.prior());
         // The gang chooses whom its reports spare.
         let is_telling = |relay: &&Relay| !(ACQUITTED_ODDS.powf(1.5)..1.0).contains(&relay.evidence.factor);
@@ -229,17 +233,9 @@ impl Trust {
         let (sum, squares) = surprises.fold((0.0, 0.0), |(sum, squares), it| (sum + it, squares + it * it));
         let step = (sum - self.suspicion / 2.0) / (1.0 + squares);
         // A gang's excuses must not keep it low while most runs fail.
-        let failed = self
-            .runs
-            .values()
-            .filter(|run| run.sent > 0 && run.heard_at > 0.0)
-            .map(|run| run.loss.map_or(0.0, |loss| 1.0 - loss.accident));
-        let (failed, all) = failed.fold((0.0, PRIOR_RUNS), |(failed, all), it| (failed + it, all + 1.0));
-        let least = odds(
-            chance(TRAITOR_ODDS_MAX)
-                * (failed / all / FAILED_RUNS_HOSTILE).max(self.loss / LOSS_HOSTILE).min(1.0).powi(3),
-        )
-        .clamp(CHANCE_MIN, TRAITOR_ODDS_MAX);
+        let share = tally.lost / (tally.lost + tally.passed + PRIOR_RUNS);
+        let least = odds(chance(TRAITOR_ODDS_MAX) * (share / FAILED_RUNS_HOSTILE).min(1.0).powi(3));
+        let least = least.clamp(CHANCE_MIN, TRAITOR_ODDS_MAX);
         let [least, most] = [least, TRAITOR_ODDS_MAX].map(|odds| (odds / TRAITOR_ODDS_FIRST).ln());
         self.suspicion = (self.suspicion + step.clamp(-0.5, 0.5)).clamp(least, most);
     }
@@ -312,7 +308,7 @@ mod tests {
         }
 
         fn wait(&mut self, time: f64) {
-            self.trust.advance(self.trust.now + time, 40.0, 0.0);
+            self.trust.advance(self.trust.now + time, 40.0);
         }
 
         fn send(&mut self, relays: &[Vertex]) -> Turn {
