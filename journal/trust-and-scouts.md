@@ -1,6 +1,6 @@
-# Trust and scouts: a router that was not merged
+# Trust and scouts: the first design
 
-**The router is unchanged.** A design that trusts a relay only for delivered load cut the p99 under `nursery`, `leak`, `bait` and `drip` two to eight
+**[Its successor](runs-and-shadows.md) is in the router.** This design trusted a relay only for delivered load, and cut the p99 under `nursery`, `leak`, `bait` and `drip` two to eight
 times. It was not merged, because five simulated tests fail and two attacks do better against it. It also misses nearly all of its targets.
 Figures are simulated with `--machines host32` unless they say otherwise, and each is one run. Tuning used seeds 1 and 2.
 
@@ -120,14 +120,3 @@ much as evidence. At 0.08 the first missed on six of its 47 seeds. `the_search_g
 - **Never blaming an excused loss** let [a gang that pleads outages](attacking-trust.md) stop the stream. Believing fewer excuses, from a loss of 0.3 and not 0.5,
   made `audition+churn+falter` worse.
 - **Taking the scouts out** did not cure that attack, as one run had suggested.
-
-## What to do next
-
-1. Mend the two tests of droppers. Their strikes were weighed by the belief that doubt replaced, and have a constant now.
-2. Trace `audition+churn+falter`. Learn how often honest links give each excuse, and verify a custody statement before it shifts the blame.
-3. Under `turncoat` a proof takes a megabyte, so the stock grows by five relays a second. Price a doubtful relay by the load at which traitors fail, so that the
-   stream spreads as it does today.
-4. Compare the two versions over 30 s, on more seeds and on real processes. Try scouts that have a shard's size from the start and no extra share.
-5. Replace the tests that hold by their draw with counts, from the table above.
-6. Take out what shows no gain. Without scouts the router is still 620 lines and 18 constants larger than today's.
-
