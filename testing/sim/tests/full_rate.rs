@@ -50,7 +50,11 @@ cases! {
     calm: Recipe::build => 3.0, 0.05, 6.5;
     besieged: |mesh| siege(mesh).build() => 23.0, 0.25, 16.0;
     hunted: |mesh| siege(mesh).hunter(2, 400).build() => 55.0, 0.25, 19.0;
-    among_scapegoats_with_every_key: |mesh| steal_keys(scapegoats(mesh).build()) => 3000.0, 3.5, 26.0;
+    among_scapegoats_with_every_key: |mesh| steal_keys(among(mesh, Attack::Scapegoat)) => 3000.0, 3.5, 26.0;
+    among_nurseries: |mesh| among(mesh, Attack::Nursery { packets: 2 }) => 120.0, 1.0, 26.0;
+    among_baits: |mesh| among(mesh, Attack::Bait) => 120.0, 1.0, 26.0;
+    through_blackouts: |mesh| among(mesh, Attack::Blackout) => 300.0, 0.45, 26.0;
+    among_auditions_that_plead_outages: among_auditions => 120.0, 2.0, 26.0;
     calm_on_a_real_network: |mesh| real_network(mesh).build() => 120.0, 0.2, 16.0;
     besieged_on_a_real_network: |mesh| real_network(siege(mesh)).build() => 1300.0, 0.5, 18.0;
 }
@@ -77,28 +81,40 @@ fn among_scapegoats_on_every_seed() {
 }
 
 fn play_among_scapegoats(seed: u64) -> Bounds {
-    play(|mesh| scapegoats(mesh).build(), seed)
+    play(|mesh| among(mesh, Attack::Scapegoat), seed)
 }
 
 fn siege(mesh: Recipe) -> Recipe {
     mesh.flap().open_siege(400, 10.0, &Attack::main_job())
 }
 
-fn scapegoats(mesh: Recipe) -> Recipe {
-    mesh.flap().open_siege(400, 10.0, &[Attack::Scapegoat])
+fn among(mesh: Recipe, attack: Attack) -> Workload {
+    mesh.flap().open_siege(400, 10.0, &[attack]).build()
+}
+
+/// They serve only what begins with a small packet, and put each loss down to an outage on a detour.
+fn among_auditions(mesh: Recipe) -> Workload {
+    let mut workload = among(mesh, Attack::Audition { packets: 6 });
+    join(&mut workload, &[Attack::Churn, Attack::Falter]);
+    workload
+}
+
+/// Every corrupt relay plays these too.
+fn join(workload: &mut Workload, attacks: &[Attack]) {
+    for timed in &mut workload.faults {
+        if let Fault::Corrupt { corruption, .. } = &mut timed.fault {
+            *corruption = Corruption::joined(&corruption.attacks().chain(attacks.iter().copied()).collect::<Vec<_>>());
+        }
+    }
 }
 
 /// The gang has had every relay before the start, and forges with their keys.
 fn steal_keys(mut workload: Workload) -> Workload {
+    join(&mut workload, &[Attack::Ghost]);
     let (siege, relays) = (std::mem::take(&mut workload.faults), (0..RELAYS).map(NodeId::relay).collect::<Vec<_>>());
     workload.add(0.0, Fault::Corrupt { relays: relays.clone(), corruption: Attack::Ghost.into() });
     workload.add(0.0, Fault::Heal { relays });
-    for mut timed in siege {
-        if let Fault::Corrupt { corruption, .. } = &mut timed.fault {
-            *corruption = Corruption::joined(&corruption.attacks().chain([Attack::Ghost]).collect::<Vec<_>>());
-        }
-        workload.faults.push(timed);
-    }
+    workload.faults.extend(siege);
     workload
 }
 
