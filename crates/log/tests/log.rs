@@ -424,6 +424,6 @@ fn a_cursor_finds_each_record_of_a_long_file_and_the_last_without_reading_its_st
         assert_eq!(Cursor::new(&log, position).read().unwrap(), Some(long(position.div_ceil(2))));
     }
     disk.list().unwrap().iter().for_each(|name| disk.spoil_sector(name, 0));
-    let mut cursor = Cursor::new(&log, 80);
+    let mut cursor = Cursor::uncached(&log, 80);
     assert_eq!((cursor.read().unwrap(), cursor.has_read_errors()), (Some(long(40)), false));
 }
