@@ -2,6 +2,7 @@
 //!
 //! Each further thread has to be woken for its requests, which at a moderate load costs more than it saves.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -12,13 +13,20 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rand::Rng;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
 const REVIEW_GAP: Duration = Duration::from_millis(50);
-/// The work of the fullest usual thread, as a share of its time, from which they spread and down to which they stay so.
-/// Requests and answers come in bursts, and at 70% they queue for milliseconds.
-const FULL: f64 = 0.6;
-const NEARLY_FULL: f64 = 0.45;
+/// Reading a thread's CPU time takes a system call.
+const SAMPLE_GAP: Duration = Duration::from_millis(5);
+/// The share of a core that the connections of the fullest usual thread take, above which all are spread. They then
+/// take somewhat more, which keeps them from going back and forth.
+const FULL: f64 = 0.7;
+
+thread_local! {
+    /// When this thread's CPU time was last read, and what it was.
+    static SAMPLE: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+}
 
 pub(crate) struct Crew {
     /// Thread `n` relieves the usual thread `n % usual`.
@@ -59,7 +67,7 @@ impl Crew {
         };
         let fullest = self.busy_ns.iter().map(|busy| busy.swap(0, Relaxed)).fold(0, u64::max);
         let share = Duration::from_nanos(fullest).div_duration_f64(now - std::mem::replace(&mut *reviewed_at, now));
-        self.is_spread.store(share > if self.is_spread.load(Relaxed) { NEARLY_FULL } else { FULL }, Relaxed);
+        self.is_spread.store(share > FULL, Relaxed);
     }
 }
 
@@ -86,9 +94,9 @@ impl Post {
                 if self.thread() != thread {
                     return Poll::Ready(false);
                 }
-                let (began, outcome, now) = (Instant::now(), task.poll_unpin(context), Instant::now());
-                self.crew.note_work(thread % self.crew.usual, now - began, now);
-                outcome.map(|()| true)
+                let now = Instant::now();
+                sample_cpu(now).into_iter().for_each(|took| self.crew.note_work(thread % self.crew.usual, took, now));
+                task.poll_unpin(context).map(|()| true)
             });
             if !turn.await {
                 self.resume(task);
@@ -99,6 +107,16 @@ impl Post {
     fn thread(&self) -> usize {
         if self.crew.is_spread.load(Relaxed) { self.number } else { self.number % self.crew.usual }
     }
+}
+
+/// What this thread has taken since the last sample, if one is due. Time spent waiting for a core does not count, since
+/// more threads would only wait too.
+fn sample_cpu(now: Instant) -> Option<Duration> {
+    if SAMPLE.get().is_some_and(|(at, _)| now < at + SAMPLE_GAP) {
+        return None;
+    }
+    let total = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).ok()?;
+    SAMPLE.replace(Some((now, total))).map(|(_, before)| total.saturating_sub(before))
 }
 
 #[cfg(test)]
@@ -134,6 +152,6 @@ mod tests {
             let answer = answers.recv().unwrap();
             ids.iter().position(|&id| id == answer).unwrap()
         };
-        assert_eq!([0.5, 0.7, 0.5, 0.4, 0.5].map(where_after), [1, 3, 3, 1, 1]);
+        assert_eq!([0.6, 0.8, 0.9, 0.6, 0.8].map(where_after), [1, 3, 3, 1, 3]);
     }
 }
