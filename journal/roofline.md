@@ -29,7 +29,7 @@ The audit's own figure is up to 2 cores higher on such short runs of `corvane`, 
 | A hop at 41 MB/s | [0.13 cores](shared-signatures.md#the-roofline-now), over TCP | 0.35 in the lab, over QUIC | Three frames for each packet, each with a turn of its own, and six copies of the body, of which two are the lab's. Checking the packet is an eighth |
 | `corvane`'s relays | 1.7 cores, for 13 such hops | 6.0 to 6.6 | Some 40,000 wake-ups a second at 150 µs each, [with cold caches](cold-relays.md). Only fewer packets and fewer relays in use change that: [fewer reports and pings](top-rate.md#tried-and-not-kept) gave 0.3 at most |
 | The sender's clients | 0.35 cores in the kernel, for a read of each request and a write of each answer | 1.1 | HTTP/2, tonic and tokio take two fifths, with no function over 4%. One thread takes 0.8, since it gathers more in each turn, but lengthens the wait |
-| Commits at a light load | one for each packet | back to back | [The sender gathers nothing](commit-path.md) if packets are over 5 ms apart |
+| Commits at a light load | one for each packet | up to eight | [Gathering for longer](clients-and-failovers.md#a-light-load) would add to the wait |
 | `calm`'s median | [7.6 ms](saved-on-credit.md#what-limits-it-now) over the round trip, in this rig and on this disk | 11 to 14 | Gathering for a commit and again for a packet, and the hand-offs between threads |
 | The p99 at 200,000 | 53 ms, as at the rated load | 88 to 104, and once 417 | The median is 20 ms longer, and was not split into stages. The start leaves a backlog of up to half a second |
 | The top rate | about 500,000 a second, from three synced copies on a disk of 1.5 GB/s. Three writers had 0.7 GB/s on a fresh machine, and 2.6 later | 361,000 to 421,000 | The clients' threads still copy and hash batches under one lock. The commit thread writes the ring and then the log, and waits for the disk in the rest of its time. The mesh thread seals by itself where the path is this short |
@@ -50,12 +50,19 @@ The audit's own figure is up to 2 cores higher on such short runs of `corvane`, 
 | [Quiet datagrams](quiet-datagrams.md), with a copy less and a cheaper lab | a quarter of the wake-ups of `field`'s relays, and 0.7 to 1.5 cores on a crowded machine; nothing clear on a quiet one |
 | [Cut-through](cut-through.md) | 0.3 to 2.5 ms of `field`'s simulated median, for 0.3 cores. In real runs it spends about all that the row above saves |
 
-## What to do next
+## What stands in the way
 
-1. Give the sender's clients more threads while they are busy. [The ring and the log](endpoint-stages.md) are written side by side by now.
-2. Time a packet from when it is sealed. The sealer could then serve short paths too. [Resting lanes](top-rate.md#tried-and-not-kept) would spare that thread another tenth of a core.
-3. Let an endpoint's mesh thread run its links while it has time to spare. By reckoning that saves 0.2 cores and half a millisecond on `calm`.
-4. `calm` needs half as many packets, or a server of our own for `Submit`, to come near 3.5 cores. The first adds most of a millisecond.
+[The table of stages](where-the-time-goes.md) has the newest measurement, and `bench/stages` repeats it.
+
+| figure | what the hardware allows | measured | in the way |
+|---|---|---|---|
+| The endpoints' share of `field`'s median | 0.4 ms | 10 ms, with two threads for clients | Clients' queues 4.3, [since given more threads](clients-and-failovers.md#the-clients-threads). [Three rounds of syncs](clients-and-failovers.md#the-commits) 3.5. Gathering 1.3, which is half of the packets' gap. Hand-offs and the receipt's check 1.0 |
+| The lines' share | 0.15 ms | 6.8 ms, of which up to 3 were [the rig's](clients-and-failovers.md#the-lines) | A relay waits for 60 KB, and parity leaves in a burst. Smaller packets cost the relays' cores |
+| The top rate | 530,000 a second on 32 cores, at today's cost of a message | 348,000, and 354,000 on 21 cores in the simulator's model of that machine | There three threads are full together: the receiver's links, and the sender's links and mesh thread. On the last, searches for lanes are 42% of the ends' mesh work and sealing 7% without its signatures. 600,000 needs links on several threads, and cheaper hops |
+| `corvane` at 4,000 a second | | 5.6 cores | Relays take 3.5 |
+| `failover`'s longest wait | The election's 100 ms and three round trips, some 210 ms | 400 to 500 ms, before [two waits were cut](clients-and-failovers.md#a-failover) | The audit's own return takes up to 55 ms, and the backlog the rest |
+
+An endpoint's mesh thread could run its links while it has time to spare. By reckoning that saves 0.2 cores and half a millisecond on `calm`.
 
 ## What users meet
 
