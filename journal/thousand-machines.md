@@ -183,3 +183,8 @@ That last case is `machines_of_one_core_keep_up_among_flooders`, which passes si
 
 Run the job as drawn on machines of two cores, beside the first router. Answer only the last ping of a burst. Have each probe try one new link, and not several.
 Find why 58 machines carry only a quarter of the stream under attack: without CPU, the simulator loses 42 random machines and keeps the full rate.
+
+## The question for a thousand
+
+[A hundred machines](hundred-machines.md) hold the full rate in some runs, with a p99 of over a second. Do 200,000 relays on 1,000 start, find paths and keep every promise, and at what rate?
+Each host then carries a tenth as much of the stream, but the sender's map is ten times as large, and most links have never been dialled. Which of those decides, and where does the time go? No smaller set can hold that many relays.
