@@ -185,9 +185,9 @@ fn without_mains_data_folder_or_anchor_the_others_go_on_and_main_comes_back_with
         wait_until("it starts again", || mesh.log("sender").matches("serving").count() == 2);
         save(&mesh, "sender", "main", seq);
         assert_eq!(mesh.await_findings("sender", &[]).0, 0);
+        assert_eq!(read(&mesh, "receiver", "main").unwrap(), Vec::from_iter((1..=seq).map(|it| format!("main {it}"))));
         mesh.kill("sender");
     }
-    assert_eq!(read(&mesh, "receiver", "main").unwrap(), ["main 1", "main 2", "main 3"]);
 }
 
 /// `main` is to keep as much as the whole disk holds, so none of it is left for another stream.
