@@ -1,4 +1,4 @@
-//! Reads the report of a loss for what it says against the relays of the packet's plan.
+//! Reads a report for what it says of the relays of the packet's plan.
 
 use super::Router;
 use super::graph::Edge;
@@ -6,6 +6,22 @@ use super::runs::{Loss, Story};
 use super::tuning::*;
 
 impl Router {
+    /// The packet has come back over `path`. One that took as long as a resend would have is as good as lost.
+    pub(super) fn credit_relays(&mut self, serial: u64, path: &[Edge], held: f64) {
+        let (flight, map) = (&self.flights.by_serial[&serial], &mut self.map);
+        let Some(turn) = flight.turn.filter(|_| flight.fate.is_none()) else { return };
+        let is_late = map.now - flight.sent_at - held > 2.0 * flight.rtt;
+        let is_excused = flight.path != path || flight.stalled.is_some() || self.hush.is_on(map.now);
+        if is_excused || !is_late {
+            return map.trust.handle_delivered(turn, flight.path == path && !is_late);
+        }
+        // A full line or busy cores hold up all paths alike.
+        let accident =
+            (LATE_CHANCE / self.budget.leisure() + f64::from(self.line.data.state.queue) / flight.rtt).min(1.0);
+        let loss = Loss { serial, story: Story::Late, link: path.len() / 2, accident };
+        map.trust.handle_loss(Some(turn), &map.graph.vertices(path), loss, flight.sent_at);
+    }
+
     /// The packet is said to be lost on the last edge of `path`.
     pub(super) fn doubt_relays(&mut self, serial: u64, path: &[Edge], story: Story) {
         let (flight, map, edge) = (&self.flights.by_serial[&serial], &mut self.map, path[path.len() - 1]);
@@ -23,8 +39,7 @@ impl Router {
             _ if is_excused => OUTAGE_LOSS_CHANCE * flight.outage,
             _ => ACCIDENT_CHANCE,
         };
-        // An accident far more often takes only the answer.
-        let accident = if flight.arrived_at.is_some() { (accident / OUTAGE_LOSS_CHANCE).min(1.0) } else { accident };
+        let accident = if flight.arrived_at.is_some() { (FOUND_GAIN * accident).min(1.0) } else { accident };
         if flight.turn.is_some() || !is_excused {
             let loss = Loss { serial, story, link, accident };
             map.trust.handle_loss(flight.turn, &map.graph.vertices(&flight.path), loss, flight.sent_at);

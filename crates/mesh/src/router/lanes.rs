@@ -40,7 +40,12 @@ impl Lanes {
     /// Drops those that have failed or are filling up, and replaces those that have become too dear.
     pub fn review(&mut self, map: &Map, planner: &mut Planner) {
         let since = map.now - (2.0 * map.rtt).max(8.0 * SURVEY_INTERVAL);
+        let best = self.lanes.first().map_or(0.0, |lane| lane.price);
         self.lanes.retain(|lane| lane.route.path.iter().all(|&edge| map.reputation.is_up(edge) && map.has_spare(edge)));
+        // One that moves up may have been only the best of the rest.
+        if let Some(first) = self.lanes.first_mut().filter(|lane| lane.price > best + map.rtt) {
+            first.price = best;
+        }
         let oldest = self.lanes.iter().position_min_by_key(|lane| lane.compared_at.to_bits());
         for index in 0..self.lanes.len() {
             // Receipts come back on the first, so the others make way for it.

@@ -58,6 +58,8 @@ pub enum Story {
     /// It worked, and its downstream node is said to have signed for the packet or is not.
     Signed,
     Unsigned,
+    /// None is: the packet came too late to be of use, and relays can show the wait on any link.
+    Late,
     /// The report is cut short or altered there.
     Broken,
 }
@@ -101,67 +103,84 @@ impl Run {
 
     /// Finds each member's evidence from the doubts about the others, by Bayes' rule.
     pub fn weigh(&mut self, habits: &Habits, prior: f64, tally: &mut Tally) {
-        let (level, members) = (self.level(), &mut self.members);
-        let soundness: f64 = members.iter().map(|it| 1.0 - it.doubt).product();
-        let survival = habits.survival[level];
-        if let Some(loss) = self.loss {
-            let fits = |member: usize| habits.stories[loss.story as usize] * loss.fit(member);
-            let failing = match self.sent {
-                0 => HAZARD_PRIOR,
-                _ => survival - habits.survival.get(level + 1).unwrap_or(&0.0),
-            };
-            let (doubts, traitors): (Vec<_>, f64) =
-                (members.iter().map(|it| it.doubt).collect(), members.iter().map(|it| it.doubt).sum());
-            // The gang chooses which of its members the report points to.
-            let by = |member: usize, others: f64| failing * fits(member) / (1.0 + others);
-            // Even a relay that has just delivered may have changed sides since.
-            let turned = |member: usize| TURN_CHANCE * prior * fits(member);
-            let by_chance = loss.accident + (0..doubts.len()).map(turned).sum::<f64>();
-            let betrayed: f64 = doubts.iter().enumerate().map(|(it, doubt)| doubt * by(it, traitors - doubt)).sum();
-            let total = betrayed + soundness * by_chance;
-            for (place, member) in members.iter_mut().enumerate() {
-                let (rest, rest_sound) = (traitors - member.doubt, soundness / (1.0 - member.doubt));
-                let by_others = |more: f64| -> f64 {
-                    let others = doubts.iter().enumerate().filter(|&(other, _)| other != place);
-                    others.map(|(other, doubt)| doubt * by(other, rest - doubt + more)).sum()
-                };
-                let if_traitor = by(place, rest) + by_others(1.0) + soundness * turned(place) / member.doubt;
-                let if_honest = by_others(0.0) + rest_sound * (by_chance - turned(place));
-                member.evidence =
-                    (if_traitor / if_honest).max(member.least_evidence(prior, survival.min(ACQUITTED_ODDS)));
-            }
-            tally.stories[loss.story as usize] += betrayed / total;
-            if self.sent > 0 {
-                tally.ended[level] += betrayed / total;
-                tally.failed[level] += betrayed / total;
-                tally.sent += betrayed / total * f64::from(self.sent);
-                tally.missing += betrayed / total * f64::from(self.sent - self.arrived.count_ones());
-                tally.lost += 1.0 - loss.accident;
-            }
-        } else {
-            let total = |soundness: f64| soundness + (1.0 - soundness) * survival;
-            members.iter_mut().for_each(|it| {
-                it.evidence = (survival / total(soundness / (1.0 - it.doubt))).max(it.least_evidence(prior, survival))
-            });
-            tally.passed += 1.0 - (1.0 - HAZARD_PRIOR).powi(level as i32);
-            // Only other runs can show that this one had a traitor. Else honest relays would pass for ever more patient ones.
-            let known = (members.iter().map(|it| it.doubt).fold(prior, f64::max) - prior) / (1.0 - prior);
-            let weight = (1.0 - soundness / total(soundness)) * known;
-            tally.ended[level] += weight;
-            tally.sent += weight * f64::from(self.arrived.count_ones());
+        match self.loss {
+            Some(loss) => self.weigh_failure(loss, habits, prior, tally),
+            None => self.weigh_service(habits, prior, tally),
         }
+    }
+
+    fn weigh_service(&mut self, habits: &Habits, prior: f64, tally: &mut Tally) {
+        let (level, soundness) = (self.level(), self.soundness());
+        let survival = habits.survival[level];
+        let likelihood = |soundness: f64| soundness + (1.0 - soundness) * survival;
+        for member in &mut self.members {
+            member.set_evidence(survival / likelihood(soundness / (1.0 - member.doubt)), prior, survival);
+        }
+        // Only later runs can show that this one had a traitor. Else honest relays would pass for ever more patient ones.
+        let known = (self.members.iter().filter(|it| it.hindsight > 2.0).map(|it| it.doubt).fold(prior, f64::max)
+            - prior)
+            / (1.0 - prior);
+        let weight = (1.0 - soundness / likelihood(soundness)) * known;
+        tally.ended[level] += weight;
+        tally.sent += weight * f64::from(self.arrived.count_ones());
+        tally.passed += 1.0 - (1.0 - HAZARD_PRIOR).powi(level as i32);
+    }
+
+    fn weigh_failure(&mut self, loss: Loss, habits: &Habits, prior: f64, tally: &mut Tally) {
+        let (level, soundness) = (self.level(), self.soundness());
+        let survival = habits.survival[level];
+        let failing =
+            if self.sent == 0 { HAZARD_PRIOR } else { survival - habits.survival.get(level + 1).unwrap_or(&0.0) };
+        let fit = |place: usize| habits.stories[loss.story as usize] * loss.fit(place);
+        // The gang chooses which of its members the report points to.
+        let betrayal = |doubts: &[f64]| {
+            let traitors: f64 = doubts.iter().sum();
+            failing * doubts.iter().enumerate().map(|(place, it)| it * fit(place) / (1.0 + traitors - it)).sum::<f64>()
+        };
+        // An accident befalls paths with a traitor too, if it has served so far.
+        let mishap = |soundness: f64| loss.accident * (1.0 - soundness) * survival;
+        // Even a relay that has just delivered may have changed sides since.
+        let turned = |place: usize| TURN_CHANCE * prior * fit(place);
+        let mut doubts = Vec::from_iter(self.members.iter().map(|it| it.doubt));
+        let otherwise = loss.accident + (0..doubts.len()).map(turned).sum::<f64>();
+        for (place, member) in self.members.iter_mut().enumerate() {
+            let [if_traitor, if_honest] = [1.0, 0.0].map(|doubt| {
+                doubts[place] = doubt;
+                betrayal(&doubts)
+            });
+            doubts[place] = member.doubt;
+            let if_traitor = if_traitor + mishap(0.0) + soundness * turned(place) / member.doubt;
+            let others = soundness / (1.0 - member.doubt);
+            let if_honest = if_honest + mishap(others) + others * (otherwise - turned(place));
+            member.set_evidence(if_traitor / if_honest, prior, survival.min(ACQUITTED_ODDS));
+        }
+        let guilt = betrayal(&doubts) / (betrayal(&doubts) + mishap(soundness) + soundness * otherwise);
+        tally.stories[loss.story as usize] += guilt;
+        if self.sent > 0 {
+            tally.ended[level] += guilt;
+            tally.failed[level] += guilt;
+            tally.sent += guilt * f64::from(self.sent);
+            tally.missing += guilt * f64::from(self.sent - self.arrived.count_ones());
+            tally.lost += 1.0 - loss.accident;
+        }
+    }
+
+    /// The chance that none of its members is a traitor.
+    fn soundness(&self) -> f64 {
+        self.members.iter().map(|it| 1.0 - it.doubt).product()
     }
 
     /// Only what was served before the first gap counts.
     fn level(&self) -> usize {
-        level((self.served & self.arrived & !self.arrived.wrapping_add(1)).count_ones())
+        let length = (self.served & self.arrived & !self.arrived.wrapping_add(1)).count_ones();
+        LENGTHS.partition_point(|&least| least <= length) - 1
     }
 }
 
 impl Member {
-    /// That leaves it this `share` of an unknown relay's odds. Many small signs prove no more than one.
-    fn least_evidence(&self, prior: f64, share: f64) -> f64 {
-        (share * prior / (1.0 - prior) * (1.0 - self.doubt) / self.doubt).min(1.0)
+    /// It leaves at least this `share` of an unknown relay's odds. Many small signs prove no more than one.
+    fn set_evidence(&mut self, evidence: f64, prior: f64, share: f64) {
+        self.evidence = evidence.max((share * prior / (1.0 - prior) * (1.0 - self.doubt) / self.doubt).min(1.0));
     }
 }
 
@@ -173,6 +192,7 @@ impl Loss {
             Story::Outage | Story::Unsigned => [0.03, 0.8, 0.15, 0.0],
             Story::Detour => [0.03, 0.75, 0.15, 0.03],
             Story::Signed => [0.03, 0.2, 0.65, 0.05],
+            Story::Late => [0.2; 4],
             Story::Broken => [0.03, 0.5, 0.5, 0.0],
         };
         match member as isize - self.link as isize {
@@ -200,11 +220,6 @@ impl Habits {
         Habits { survival, stories, harm }
     }
 
-    /// The chance that a path with a traitor loses one of so many packets, against that of a whole run.
-    pub fn failing_within(&self, packets: u32) -> f64 {
-        1.0 - self.survival[level(packets)]
-    }
-
     /// The packets within which nearly all paths with a traitor fail.
     pub fn test_length(&self) -> u32 {
         LENGTHS[self.survival.iter().position(|&share| share < TEST_SURVIVAL).unwrap_or(LEVELS - 1)]
@@ -215,8 +230,4 @@ impl Default for Habits {
     fn default() -> Habits {
         Habits::new(&Tally::default())
     }
-}
-
-fn level(packets: u32) -> usize {
-    LENGTHS.partition_point(|&least| least <= packets) - 1
 }

@@ -23,6 +23,8 @@ pub struct Scouts {
     credit: f64,
     /// The packets that they have lately sent for each shard.
     pub share: f64,
+    /// The most that the line has room for.
+    pub room: f64,
     /// The likeliest paths from the origin, and to the far end.
     trees: [Tree; 2],
     surveyed_at: f64,
@@ -74,7 +76,7 @@ impl Scouts {
         if self.waiting.len() >= (wanted as usize).min(SCOUTS_MAX) {
             return None;
         }
-        if map.now - self.surveyed_at > 8.0 * SURVEY_INTERVAL {
+        if map.now - self.surveyed_at > 16.0 * SURVEY_INTERVAL {
             self.survey(map, rng);
         }
         self.targets.last()?;

@@ -20,9 +20,11 @@ pub struct Trust {
     /// By the serial of their first packet, and that of the latest on each path.
     runs: BTreeMap<u64, Run>,
     latest: BTreeMap<Vec<Vertex>, u64>,
-    /// When each link has last had a loss that counted. `None` stands for the endpoints' links.
-    lost_at: BTreeMap<Option<[Vertex; 2]>, f64>,
+    /// When each link has last had a loss that counted. An endpoint is `None`.
+    lost_at: BTreeMap<[Option<Vertex>; 2], f64>,
     pub habits: Habits,
+    /// Of those, since every price needs it.
+    test_length: f64,
     /// The logarithm of the odds that an unknown relay betrays, against [`TRAITOR_ODDS_FIRST`].
     suspicion: f64,
     now: f64,
@@ -40,8 +42,8 @@ struct Relay {
     /// These two follow from that.
     doubt: f64,
     risk: f64,
-    /// The shards that are planned through it and have no fate yet.
-    stake: u32,
+    /// The packets of data that it has lately been given.
+    stake: f64,
 }
 
 /// A factor on the odds that a relay is a traitor at some time.
@@ -98,14 +100,14 @@ impl Trust {
     }
 
     pub fn is_staked(&self, vertex: Vertex) -> bool {
-        self.relays[vertex].stake > 0
+        self.relays[vertex].stake > 1.0
     }
 
-    /// The risk that it betrays the next packet, after those that it holds. So a doubtful relay is given no more than
+    /// The risk that it betrays the next packet, after those that it has lately had. So a doubtful relay is given no more than
     /// traitors have been seen to serve.
     pub fn exposure(&self, vertex: Vertex) -> f64 {
         let Relay { risk, stake, .. } = self.relays[vertex];
-        if stake == 0 { 0.0 } else { risk * self.habits.failing_within(stake + 1) }
+        risk * (stake / self.test_length).min(1.0)
     }
 
     /// Its doubt if unknown relays had that of [`PRIOR`]. It is for whoever has not learnt what they have.
@@ -123,12 +125,6 @@ impl Trust {
         (self.runs, self.latest) = Default::default();
     }
 
-    pub fn add_stake(&mut self, relays: &[Vertex], shards: i32) {
-        for &vertex in relays {
-            self.relays[vertex].stake = self.relays[vertex].stake.saturating_add_signed(shards);
-        }
-    }
-
     /// A packet of data leaves. A trickle proves little however long it lasts, since a pause ends the run.
     pub fn handle_sent(&mut self, serial: u64, relays: Vec<Vertex>) -> Turn {
         let since = self.now - self.rtt.max(2.0 * IDLE_INTERVAL);
@@ -137,6 +133,7 @@ impl Trust {
             self.latest.get(&relays).copied().filter(|id| self.runs.get(id).is_some_and(is_open)).unwrap_or(serial);
         let run = self.runs.entry(id).or_insert_with(|| Run::new(&relays));
         (run.sent, run.sent_at) = (run.sent + 1, self.now);
+        relays.iter().for_each(|&vertex| self.relays[vertex].stake += 1.0);
         self.latest.insert(relays, id);
         Turn { run: id, place: run.sent - 1 }
     }
@@ -159,8 +156,8 @@ impl Trust {
 
     /// It ends the packet's run. If that has ended, or there is none, the loss counts by itself.
     pub fn handle_loss(&mut self, turn: Option<Turn>, relays: &[Vertex], mut loss: Loss, sent_at: f64) {
-        // One accident takes all that is under way on its link, and an endpoint's stall all on any of its links.
-        let link = (1..relays.len()).contains(&loss.link).then(|| [relays[loss.link - 1], relays[loss.link]]);
+        // One accident takes all that is under way on its link.
+        let link = [loss.link.wrapping_sub(1), loss.link].map(|place| relays.get(place).copied());
         let (now, lost_at) = (self.now, self.lost_at.entry(link).or_default());
         (*lost_at, loss.accident) = if sent_at < *lost_at { (*lost_at, 1.0) } else { (now, loss.accident) };
         let run = match turn.and_then(|turn| self.runs.get_mut(&turn.run)) {
@@ -211,7 +208,10 @@ impl Trust {
         self.lost_at.retain(|_, at| *at > now - memory);
         self.latest.retain(|_, id| self.runs.contains_key(id));
 
+        let kept = ((self.weighed_at - now) / STAKE_RTTS / self.rtt.max(RTT_FLOOR)).exp();
+        self.relays.iter_mut().for_each(|relay| relay.stake *= kept);
         (self.habits, self.has_news, self.weighed_at) = (Habits::new(&tally), false, now);
+        self.test_length = self.habits.test_length().into();
         self.relays.iter_mut().for_each(|relay| relay.evidence = Evidence::new(relay.evidence.as_of(now, prior), now));
         self.fit_prior(&tally);
         let prior_odds = self.prior_odds();
@@ -233,7 +233,7 @@ impl Trust {
         let (sum, squares) = surprises.fold((0.0, 0.0), |(sum, squares), it| (sum + it, squares + it * it));
         let step = (sum - self.suspicion / 2.0) / (1.0 + squares);
         // A gang's excuses must not keep it low while most runs fail.
-        let share = tally.lost / (tally.lost + tally.passed + PRIOR_RUNS);
+        let share = tally.lost / (tally.lost + tally.passed + 1.0);
         let least = odds(chance(TRAITOR_ODDS_MAX) * (share / FAILED_RUNS_HOSTILE).min(1.0).powi(3));
         let least = least.clamp(CHANCE_MIN, TRAITOR_ODDS_MAX);
         let [least, most] = [least, TRAITOR_ODDS_MAX].map(|odds| (odds / TRAITOR_ODDS_FIRST).ln());
@@ -390,6 +390,21 @@ mod tests {
         mesh.serve(&[2, 198, 201], 2);
         mesh.lose(&[2, 198, 201], Story::Signed, 1);
         assert!(mesh.doubt(199) < framed - 0.03 && mesh.doubt(198) > 0.95, "{framed} {}", mesh.doubt(199));
+    }
+
+    /// All but the first are repeats on the same link, which an accident would explain.
+    #[test]
+    fn further_losses_never_clear_a_traitor() {
+        let mut mesh = Mesh::among_traitors(2, Story::Signed);
+        let paths = (160..190).map(|relay| [2, 199, relay]).collect_vec();
+        paths.iter().for_each(|path| mesh.serve(path, 2));
+        let (turns, sent_at) = (paths.iter().map(|path| mesh.send(path)).collect_vec(), mesh.trust.now);
+        mesh.wait(100.0);
+        for ((path, turn), serial) in paths.iter().zip(turns).zip(mesh.serial + 1..) {
+            let loss = Loss { serial, story: Story::Signed, link: 1, accident: ACCIDENT_CHANCE };
+            mesh.trust.handle_loss(Some(turn), path, loss, sent_at);
+        }
+        assert!(mesh.doubt(199) > 0.9, "{}", mesh.doubt(199));
     }
 
     #[test]
