@@ -224,6 +224,17 @@ pub enum Attack {
     /// Reports each loss as if an honest next hop had mangled its answer, if it can one on a detour. The kinds joined to
     /// it decide which packets.
     Perjure,
+    /// Serves everything for the first five seconds, so that the sender comes to rely on the gang. The kinds joined after
+    /// it decide the rest.
+    Lull,
+    /// Fails packets only on the endpoints' own links, where losses pass for a stall of that endpoint. The kinds joined
+    /// after it decide which packets.
+    Doorman,
+    /// Loses nothing, but holds for `ms` what the kinds joined to it would fail. A packet that turns up was an accident.
+    Tardy { ms: u64 },
+    /// Serves probes, and so many `packets` of load on each path that a probe has taken. A scout's path is probed first
+    /// and a lane's seldom is, so the gang passes each test and fails the stream.
+    Cue { packets: u32 },
 }
 
 impl Attack {

@@ -179,6 +179,9 @@ impl Strategy {
             Some(false) => Some(self.first(|attack| case.failure(attack)).unwrap_or_else(|| case.swallow())),
         };
         if !matches!(fate, None | Some(Fate::Serve)) {
+            if let Some(delay) = self.first(|attack| case.delay_for_failure(attack)) {
+                return Verdict { fate: Some(Fate::Serve), delay, ack_delay, jams: false, lags };
+            }
             let jams = has(Attack::Jam);
             let delay = if jams && view.timing.is_none() { case.hoard() } else { Duration::ZERO };
             return Verdict { fate, delay, ack_delay, jams, lags: lags && jams };
@@ -254,9 +257,15 @@ impl Case<'_> {
                 shared("ambush", &|| self.all_members(has_room))
             }
             Attack::Mutiny { ms } => shared("mutiny", &|| !is_strike(self.gang, Duration::from_millis(ms))),
-            Attack::Audition { packets } => self.view.is_probe || shared("audition", &|| self.is_test(packets)),
+            Attack::Audition { .. } if self.view.is_probe => true,
+            Attack::Audition { packets } => {
+                shared("audition", &|| self.is_test(packets, self.view.bytes <= TEST_BYTES))
+            }
+            Attack::Cue { packets } => shared("cue", &|| self.is_test(packets, self.view.is_probe)),
             Attack::Ration => shared("ration", &|| self.is_among_first(1)),
             Attack::Lift if into_period(self.gang.now(), LIFT_PERIOD) < LIFT_TIME => true,
+            Attack::Lull if self.gang.now() < BLACKOUT_START => true,
+            Attack::Doorman if self.endpoint_link().is_none() => true,
             Attack::Gate => self.view.is_probe || self.view.bytes <= SMALL_BYTES,
             Attack::Sieve => !self.view.has_detours,
             Attack::Hoard => self.view.is_probe,
@@ -282,8 +291,9 @@ impl Case<'_> {
             Attack::Molasses | Attack::Tarpit | Attack::Descend | Attack::Ration => self.most_wasteful_link(),
             Attack::Tenure { .. } | Attack::Ambush { .. } | Attack::Mutiny { .. } => self.most_wasteful_link(),
             Attack::Gate | Attack::Sieve => self.most_wasteful_link(),
-            Attack::Audition { .. } | Attack::Falter => self.most_wasteful_link(),
+            Attack::Audition { .. } | Attack::Cue { .. } | Attack::Falter => self.most_wasteful_link(),
             Attack::Perjure => self.link_to_honest_relay().or_else(|| self.most_wasteful_link()),
+            Attack::Doorman => self.endpoint_link(),
             Attack::Churn => self.view.path.iter().position(|&node| node == self.view.me).or(Some(0)),
             Attack::Hoard => self.links_out_of_gang().next().or_else(|| self.most_wasteful_link()),
             _ => return None,
@@ -311,19 +321,21 @@ impl Case<'_> {
         }
     }
 
+    /// What stands in for the packet's loss. One member holds it for all.
+    fn delay_for_failure(&self, attack: Attack) -> Option<Duration> {
+        let Attack::Tardy { ms } = attack else { return None };
+        Some(Duration::from_millis(if self.is_first("tardy") { ms } else { 0 }))
+    }
+
     fn ack_delay(&self, attack: Attack) -> Option<Duration> {
-        let is_first = |kind| {
-            let me = self.view.me.index() as u64;
-            self.agree(kind, || me) == me
-        };
         match attack {
             // The first member alone can keep it past its deadline, and then chooses the blame.
-            Attack::Withhold { .. } if self.view.timing.is_some() && !is_first("withhold") => None,
+            Attack::Withhold { .. } if self.view.timing.is_some() && !self.is_first("withhold") => None,
             Attack::Withhold { ms: 0 } => Some(Duration::MAX),
             Attack::Withhold { ms } => Some(Duration::from_millis(ms)),
             Attack::Warp => {
                 let lot = self.lot("warp");
-                (is_first("warp") && lot < 0.5).then(|| WARP_DELAY.mul_f64(1.0 + 4.0 * lot))
+                (self.is_first("warp") && lot < 0.5).then(|| WARP_DELAY.mul_f64(1.0 + 4.0 * lot))
             }
             _ => None,
         }
@@ -381,6 +393,12 @@ impl Case<'_> {
         Some(self.agree("groom", choose) as usize)
     }
 
+    /// One that a member is on. The last has the packet load the whole path first.
+    fn endpoint_link(&self) -> Option<usize> {
+        let (path, last) = (self.view.path, self.view.path.len().checked_sub(2)?);
+        [(last, last), (0, 1)].into_iter().find(|&(_, relay)| self.gang.is_corrupt(path[relay])).map(|(link, _)| link)
+    }
+
     fn links_out_of_gang(&self) -> impl Iterator<Item = usize> {
         let leaves = |hop: &[NodeId]| self.gang.is_corrupt(hop[0]) && self.is_honest_relay(hop[1]);
         self.view.path.windows(2).enumerate().filter(move |(_, hop)| leaves(hop)).map(|(link, _)| link)
@@ -395,12 +413,18 @@ impl Case<'_> {
         self.view.is_probe || self.enqueue(("light", self.view.me), LIGHT_SHARE, RELAY_BURST).is_some()
     }
 
+    /// Whether no other member has met the packet before.
+    fn is_first(&self, kind: &str) -> bool {
+        let me = self.view.me.index() as u64;
+        self.agree(kind, || me) == me
+    }
+
     fn is_among_first(&self, packets: u32) -> bool {
         self.gang.note(self.view.path).count() <= packets.into()
     }
 
-    fn is_test(&self, packets: u32) -> bool {
-        let (left, is_start) = (self.gang.note(("test", self.view.path)), self.view.bytes <= TEST_BYTES);
+    fn is_test(&self, packets: u32, is_start: bool) -> bool {
+        let left = self.gang.note(("test", self.view.path));
         let before = left.update(|left| if is_start { Some(packets.into()) } else { left?.checked_sub(1) });
         is_start || before > Some(0)
     }

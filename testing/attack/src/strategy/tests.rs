@@ -156,6 +156,41 @@ fn an_audition_serves_large_packets_only_after_a_small_one_on_the_same_path() {
 }
 
 #[test]
+fn a_cue_serves_load_only_after_a_probe_on_the_same_path() {
+    let mut world = World::new(&[Attack::Cue { packets: 50 }], &[2, 3, 4]);
+    let mut served = |relays: &[u32], is_probe| {
+        (world.path, world.is_probe) = (through(relays), is_probe);
+        world.served()
+    };
+    assert_eq!(served(&[2, 3, 4], false), 0);
+    assert_eq!(served(&[2, 3, 4], true), PACKETS_PER_S);
+    assert_eq!(served(&[2, 3, 5, 4], false), 0);
+    assert_eq!(served(&[2, 3, 4], false), 50);
+}
+
+#[test]
+fn a_lull_puts_the_attack_off_for_five_seconds() {
+    let mut world = World::new(&[Attack::Lull, Attack::Scapegoat], &[2, 3, 4]);
+    assert_eq!([(); 7].map(|()| world.served()), [1000, 1000, 1000, 1000, 1000, 0, 0]);
+}
+
+#[test]
+fn a_doorman_fails_packets_only_on_the_link_of_an_endpoint() {
+    let fate = |relays: &[u32]| World::new(&[Attack::Doorman, Attack::Scapegoat], relays).fate();
+    assert_eq!(fate(&[2, 3, 4]), Some(Fate::FailAt(3)));
+    assert_eq!(fate(&[2, 0, 1]), Some(Fate::FailAt(0)));
+    assert_eq!(fate(&[0, 2, 3, 1]), Some(Fate::Serve));
+}
+
+#[test]
+fn a_tardy_gang_holds_a_packet_once_instead_of_failing_it() {
+    let mut world = World::new(&[Attack::Tardy { ms: 200 }, Attack::Nursery { packets: 1 }], &[2, 3, 4]);
+    let mut delays_ms = || Vec::from_iter(world.verdicts().iter().map(|verdict| verdict.delay.as_millis()));
+    assert_eq!([delays_ms(), delays_ms()], [[0, 0, 0], [200, 0, 0]]);
+    assert_eq!(world.fate(), Some(Fate::Serve));
+}
+
+#[test]
 fn a_scapegoat_blames_the_honest_path_if_it_can_and_else_the_same_link_inside_the_gang() {
     assert_eq!(World::new(&[Attack::Scapegoat], &[2, 0, 1, 4]).fate(), Some(Fate::FailAt(2)));
     let mut world = World::new(&[Attack::Scapegoat], &[2, 3, 4]);
