@@ -42,6 +42,8 @@ const MISSES_MIN: u8 = 3;
 const SILENT_ROUNDS: u64 = 6;
 /// A large group is down as a whole once so many of its relays have missed a check, and none has answered.
 const SAMPLE_RELAYS: usize = 8;
+/// Nothing is known of a group once so many checks in a row were lost on their way to it, wherever that was.
+const UNANSWERED_MAX: u8 = 8;
 /// A crossing is late if it takes this much more than twice the link's best. Repairing a lost datagram does.
 const LATENESS: Duration = Duration::from_millis(5);
 const DOUBTS_MAX: usize = 2 * CHECKS_MAX;
@@ -92,6 +94,8 @@ struct News {
     tried_in: u64,
     /// The first miss since it was heard.
     missed_in: Option<u64>,
+    /// Of a group: the checks that were lost on their way to it since it was heard.
+    unanswered: u8,
     /// It lasts until it is heard.
     is_down: bool,
 }
@@ -200,6 +204,11 @@ impl Checkup {
 
     fn handle_check(&mut self, Check { path, round_trips }: Check, crossings: &[Crossing]) {
         let unreached = &path[round_trips.len() + 1..];
+        let groups = unreached.iter().filter(|it| it.is_relay()).flat_map(|it| self.relays[it.index()].groups);
+        for number in groups.unique() {
+            let news = &mut self.groups[number].news;
+            news.unanswered = news.unanswered.saturating_add(1);
+        }
         if let Some(&missed) = unreached.first().filter(|node| node.is_relay()) {
             let relay = &mut self.relays[missed.index()];
             relay.misses = relay.misses.saturating_add(1);
@@ -300,6 +309,7 @@ impl Checkup {
                 _ if relay.news.is_down => State::Down,
                 _ if node.is_relay() && relay.groups.iter().any(|&it| self.groups[it].news.is_down) => State::Down,
                 _ if failing.contains(&node) || suspected.contains(&node) => State::Degraded,
+                _ if relay.groups.iter().any(|&it| self.groups[it].news.unanswered >= UNANSWERED_MAX) => State::Unknown,
                 _ if relay.news.heard_in > 0 && relay.misses < MISSES_MIN => State::Up,
                 _ => State::Unknown,
             };

@@ -179,6 +179,18 @@ fn liars_get_no_provider_called_down_that_an_honest_relay_reaches_and_none_calle
     assert_eq!((world.worst(), world.checkup.overview().relays.convicted), (("p7", State::Degraded), 4));
 }
 
+/// Two thirds of the relays lose every check, so that hardly any gets as far as the provider.
+#[test]
+fn liars_cannot_keep_a_dark_provider_looking_up() {
+    for (relays, load, seed) in itertools::iproduct!([48, 600], [0.0, FLOWING], 0..3) {
+        let (mut world, dark) = (World::warm(relays, load, seed), at_p7(1.0, Fate::Lost));
+        let is_liar = |node: NodeId| provider(node).is_some_and(|it| it % 3 != 1);
+        world.run(120, |link, luck| if is_liar(link[0]) { Fate::Lost } else { dark(link, luck) });
+        let row = world.checkup.overview().providers.iter().find(|row| row.name == "p7").unwrap();
+        assert_eq!(row.relays.up, 0, "{relays} {load} {seed}: {row:?}");
+    }
+}
+
 #[test]
 fn an_idle_stream_pays_the_same_for_any_mesh_and_any_trouble() {
     for relays in [12, 20_000] {
