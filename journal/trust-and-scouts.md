@@ -131,5 +131,3 @@ much as evidence. At 0.08 the first missed on six of its 47 seeds. `the_search_g
 5. Replace the tests that hold by their draw with counts, from the table above.
 6. Take out what shows no gain. Without scouts the router is still 620 lines and 18 constants larger than today's.
 
-[The version without scouts](patches/trust-and-scouts.patch) is a patch against 9bb33b7a, with its documents and tests.
-[A second patch](patches/trust-with-scouts.patch) turns its router into the last version with scouts, which lacks three later changes. It failed five tests too.

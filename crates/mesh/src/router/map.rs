@@ -4,6 +4,7 @@ use super::delays::Delays;
 use super::droppers::Droppers;
 use super::graph::{Edge, GOAL, Graph, ORIGIN};
 use super::reputation::Reputation;
+use super::trust::Trust;
 use super::tuning::*;
 
 #[derive(Debug, Default)]
@@ -11,6 +12,7 @@ pub struct Map {
     pub graph: Graph,
     pub delays: Delays,
     pub reputation: Reputation,
+    pub trust: Trust,
     pub droppers: Droppers,
     pub now: f64,
     pub rtt: f64,
@@ -18,8 +20,8 @@ pub struct Map {
     pub quickest: (f64, f64),
     /// RTTs that a unit of risk costs.
     pub risk_scale: f64,
-    /// The risk of each packet that is staked on a relay, against that relay's loss probability.
-    pub stake_scale: f64,
+    /// The share of their price that doubts have. While nothing is lost, a quicker path is worth a try.
+    pub betrayal_scale: f64,
     /// Whether the stream keeps up just now, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
     /// may be forged or of its own making.
     pub is_at_ease: bool,
@@ -48,6 +50,7 @@ impl Map {
         // An exclusion covers the other two. Where a gang has framed all relays of a cut, the quickest are then taken.
         self.delays.length(edge)
             + self.risk_price(self.reputation.downstream_risk(edge))
+            + BETRAYAL_PRICE * rtt * self.betrayal_scale * self.trust.risk(self.graph.head[edge])
             + excluded.max(strikes + suspect)
     }
 
@@ -59,7 +62,7 @@ impl Map {
     /// that has proved. Risks cost more while much is lost, and a full link has to keep up with them.
     pub fn crowding(&self, edge: Edge) -> f64 {
         self.reputation.caution * FULL_PRICE * self.rtt * self.load(edge).min(1.0).powi(6)
-            + self.risk_price(self.stake_scale * self.reputation.exposure(edge))
+            + STAKE_PRICE * self.betrayal_scale * self.rtt * self.trust.exposure(self.graph.head[edge])
     }
 
     pub fn is_shunned(&self, edge: Edge) -> bool {
@@ -104,7 +107,8 @@ mod tests {
         let earlier = map.graph.renumbering(&Graph::default());
         map.delays.renumber(&earlier);
         map.reputation.renumber(&map.graph, &earlier);
-        map.reputation.advance(0.0, map.rtt, 0.0);
+        map.trust.renumber(&earlier, &earlier);
+        map.reputation.advance(0.0, map.rtt, 0.0, PRIOR);
         map.delays.add_flying(&[0], FULL_LOAD * map.rtt);
         map.delays.deviation = deviation;
         map
