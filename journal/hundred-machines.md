@@ -40,3 +40,77 @@ The injector now keeps time, and each host accounts for its cores. With the rout
 Which hosts are the slowest, and why? And what is gained if relays pass on floods only in their spare time? One machine has neither the tunnels nor the stolen time.
 
 Two runs saved 33,600 and 27,000 a second while the median host was 40% idle, so the sender mostly waits. For what? The simulator names its window, its pace and a single stripe. Are those the causes on real machines, and does lifting them hold the rate?
+
+## Why the stream falls behind
+
+**The suspects do hold the sender, but lifting them did not hold the rate, so the router is unchanged.** The wall is the time that a packet takes on a crowded host, times the rate at which paths fail.
+
+[A patch](patches/crowded-backlog.patch) for 185ccfde prints each second what stops the sender, and has every option below as a word in the variable `KNOBS`. The real runs had it on e07abe1c.
+They played seed 830001, a and b for 40 s and the others for 30 s. Each row is one run, and none broke a promise.
+
+| Run | Set of machines | Build | Saved a second | p50, ms | p99, ms | Packets lost | Stolen from the sender, % of a core |
+|---|---|---|---|---|---|---|---|
+| a | 1 | c5364095 | 33,568 | 4,739 | 9,798 | | 5 |
+| b | 1 | that, with floods in spare time | 27,021 | 7,889 | 23,003 | | 13 |
+| c | 2 | e07abe1c | 41,477 | 628 | 1,120 | 36% | 19 |
+| d | 2 | a wider window and 8 lanes: `win,width,stripe` | 39,601 | 790 | 1,297 | 44% | 23 |
+| e | 2 | that, with the prototype's stock: `stock,fresh,pl` | 35,360 | 2,871 | 3,992 | 43% | 92 |
+| f | 3 | 14 lanes, chosen by their answers: `nocong,width,stripe,clock,n=14` | 39,655 | 507 | 1,414 | 41% | 75 |
+| g | 3 | a window for each link, and less search: `nocong,width,hard=0.3,late=0.7,bs=0.2,pg=0.5,tr=0.5` | 36,312 | 1,967 | 3,353 | 43% | 6 |
+| h | 3 | a window for each link: `win,width,hard=0.3,late=0.7` | 38,330 | 1,137 | 2,128 | 37% | 57 |
+
+The third set had no plain run, and the plain router's two runs differ by more than any option does. So these runs rank nothing. Run b's p99 is probably that of one producer who was starved at the intake.
+Losses are as the router counts them, with the packets whose reports were lost. In the simulator that is 38% where 28% never arrived.
+
+### What the sender waits for
+
+In run c it had a backlog for 89% of the time. Its window was full for 77%, the width that it had gauged for its line held it for 9%, and its pace for 3%.
+
+- The window stood at the congestion window's floor of 6.3 MB. That floor is reckoned from the empty round trip of 28 ms, and losses never let it rise.
+- A backlog takes the parity away, and with it all lanes but one. There were 1.4 on average.
+- It sent 73 MB a second to deliver 41.
+
+The later runs timed each link. A packet of about 120 KB takes **20 to 26 ms on a link between relays**, and 40 to 60 ms on one that has carried none for a second. Even a probe takes 12 to 21 ms, with its dials.
+So data is answered after 130 to 160 ms. A link is up for 3.75 s on average, so a path of six fails every 0.6 s and takes all that is under way on it. About two thirds of the charged losses are outages.
+More in flight makes the trip longer and the losses more. Runs d and f wanted 8 and 14 lanes, and found 2.3 and 2.5 with room to spare.
+
+The sender's tunnel is one thread, and was 69 to 80% busy. It is probably the next wall, and not this one: the first link took 17 to 19 ms, and had 15 to 23% of the charged losses, as one link in six would.
+
+### In the simulator
+
+`--machines fleet` keeps up on this job. `--machines crowd` adds the fifth of a core that the hosts' own services took, spares the endpoints, and slows the relays' hosts by half, which is fitted.
+With the flooders turned into rare droppers it falls behind as the real machines do: 29,500 a second, 44% lost, about 170 ms a trip. Its sender's tunnel is 25% busy.
+Its threads take turns, which is unkind to a tunnel, and its cold links are quicker than real ones.
+
+These are MB acknowledged a second, in runs of 8 s of bf70cd52 on three seeds. The stream needs 43.
+
+| Option | `KNOBS` | MB a second |
+|---|---|---|
+| Unchanged | | 23, 28, 26 |
+| 96 neighbours at each end | | 34, 27 |
+| No congestion window, and no width from data | `nocong,width` | 30, 25, 25 |
+| A link counts as full by what it has lately delivered | `hard=0.3` | 31, 33, 30 |
+| Both, and later resends | `nocong,width,hard=0.3,late=0.7` | **40, 31, 39** |
+| That, with more patient relays | `slack=3,allow=2` | 37, 36 on the last two seeds |
+| That, with less patient ones | `slack=0.3` | 32, 31 on the last two seeds |
+| That, with every connection starting at the full MTU | `jumbo` | **40, 41, 43** |
+
+Real runs g and h did not show the gain of the window for each link. `jumbo` was not run on machines, and is only a bound: a real one would have to prove the size.
+
+These were single runs of e07abe1c, whose plain figure was 30 to 34:
+
+| Option | MB a second | Why |
+|---|---|---|
+| Eight lanes in turn, with the wider window | 39 | The lanes share their links, so 14 gained no more |
+| That, with the stock of paths | 34 | It knows more links, and loses as many packets |
+| That, with packets of 32 KB | 25 | The trip is shorter, but the window shrinks with it |
+| Twice the window | 28 to 32 | Trips of 300 ms, and 60% lost |
+| Parity in spite of the backlog | 20 to 22 | The hosts carry no more bytes than before |
+| Links priced as full at 14 MB a second | 28 to 34 | It moves data onto links with old news, where up to half is lost |
+
+### Wrong guesses, and what is left
+
+The hosts' 40% of idle time looked like room that more lanes and a wider window would use. But few paths are known to work at any moment, and each is only as quick as its hosts' stalls allow.
+The stock looked like what the prototype had and this router lacks, and it gained nothing. The prototype's two good runs were on other seeds and machines, and remain unexplained.
+
+Next, run the plain router and the best row above in turn on one set of machines, three times each. Then make a link's first packets cheaper, since each relay process learns every host's MTU for itself.

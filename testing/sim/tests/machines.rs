@@ -46,6 +46,13 @@ fn rented_machines_stall_and_take_datagrams_as_large_as_their_segments() {
 }
 
 #[test]
+fn a_crowd_keeps_packets_waiting_longer_than_a_fleet() {
+    let [fleet, crowd] =
+        ["fleet", "crowd"].map(|name| play(chain(10_000.0, None), options(Links::Quic, Some(name))).0.wait_p50_ms);
+    assert!(crowd > 1.2 * fleet, "{crowd} against {fleet}");
+}
+
+#[test]
 fn threads_wait_once_the_cores_are_short_and_never_get_more_than_there_are() {
     let on = |machines, other_cores| {
         let shape = Shape { delay_ms: 2.0, ..Shape::default() };

@@ -36,6 +36,7 @@ impl Background {
             (placement.machine(NodeId::RECEIVER), Work::Stream, at_load(RECEIVER_GRPC)),
         ];
         programs.extend((!placement.is_rented()).then_some((0, Work::OtherPrograms, at_load(LOAD_CLIENTS))));
+        let other_cores = other_cores + placement.service_cores();
         programs.extend((0..placement.count).map(|machine| (machine, Work::OtherPrograms, other_cores)));
         let mut all = Vec::new();
         for (machine, work, cores) in programs {

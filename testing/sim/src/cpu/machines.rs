@@ -1,6 +1,7 @@
 //! The machines that a mesh runs on, by name.
 
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::str::FromStr;
 
 use rand::Rng;
@@ -12,6 +13,9 @@ const MACHINES_PER_SITE: usize = 4;
 const RELAYS_PER_FLEET_MACHINE: usize = 200;
 /// The sender's and the receiver's come first.
 const ENDPOINT_MACHINES: usize = 2;
+const RENTED_SLOWNESS: Range<f64> = 1.15..1.65;
+/// Not measured. It is fitted to the time that a packet of data takes on a link.
+const CROWD_SLOWNESS: f64 = 1.5;
 /// The tunnels' MTU is 60,000.
 const TUNNEL_SEGMENT_BYTES: usize = 59_948;
 /// The least round trip between two machines is 2 ms.
@@ -29,6 +33,9 @@ pub enum Machines {
     Sites,
     /// `fleet`: such machines in one site, with one core for every 200 relays.
     Fleet,
+    /// `crowd`: a fleet whose relay hosts are as slow under the full stream as real ones were, and whose endpoints are
+    /// hardly robbed. It is for jobs without flooders, since it is fitted to stand in for them (`journal/hundred-machines.md`).
+    Crowd,
 }
 
 impl FromStr for Machines {
@@ -41,7 +48,8 @@ impl FromStr for Machines {
             (.., Some(cores)) => Ok(Machines::Busy(cores)),
             ("sites", ..) => Ok(Machines::Sites),
             ("fleet", ..) => Ok(Machines::Fleet),
-            _ => Err("it must be sites, fleet, or host or busy with a number of cores, such as host32"),
+            ("crowd", ..) => Ok(Machines::Crowd),
+            _ => Err("it must be sites, fleet, crowd, or host or busy with a number of cores, such as host32"),
         }
     }
 }
@@ -58,32 +66,39 @@ impl Placement {
         let count = match machines {
             Machines::Host(_) | Machines::Busy(_) => 1,
             Machines::Sites => ENDPOINT_MACHINES + SITES * MACHINES_PER_SITE,
-            Machines::Fleet => ENDPOINT_MACHINES + relays.div_ceil(RELAYS_PER_FLEET_MACHINE),
+            Machines::Fleet | Machines::Crowd => ENDPOINT_MACHINES + relays.div_ceil(RELAYS_PER_FLEET_MACHINE),
         };
         Placement { machines, count }
     }
 
     /// Such machines tunnel their traffic, and have no segmentation offload.
     pub fn is_rented(self) -> bool {
-        matches!(self.machines, Machines::Sites | Machines::Fleet)
+        matches!(self.machines, Machines::Sites | Machines::Fleet | Machines::Crowd)
     }
 
     /// The measured time to verify a signature there, as a multiple of its price.
-    pub fn draw_slowness(self, rng: &mut impl Rng) -> f64 {
+    pub fn draw_slowness(self, machine: usize, rng: &mut impl Rng) -> f64 {
         match self.machines {
             Machines::Host(_) => 1.0,
             Machines::Busy(_) => 1.13,
-            Machines::Sites | Machines::Fleet => rng.random_range(1.15..1.65),
+            Machines::Crowd if machine >= ENDPOINT_MACHINES => CROWD_SLOWNESS * rng.random_range(RENTED_SLOWNESS),
+            Machines::Sites | Machines::Fleet | Machines::Crowd => rng.random_range(RENTED_SLOWNESS),
         }
     }
 
     /// The mean stolen time for each second of work, as the machines' kernels counted it.
-    pub fn steal_share(self) -> Option<f64> {
+    pub fn steal_share(self, machine: usize) -> Option<f64> {
         match self.machines {
             Machines::Host(_) => None,
             Machines::Busy(_) => Some(0.04),
-            Machines::Sites | Machines::Fleet => Some(0.17),
+            Machines::Crowd if machine < ENDPOINT_MACHINES => Some(0.02),
+            Machines::Sites | Machines::Fleet | Machines::Crowd => Some(0.17),
         }
+    }
+
+    /// What each machine's own services take.
+    pub fn service_cores(self) -> f64 {
+        if self.machines == Machines::Crowd { 0.2 } else { 0.0 }
     }
 
     pub fn machine(self, node: NodeId) -> usize {
@@ -99,7 +114,7 @@ impl Placement {
             Machines::Host(cores) | Machines::Busy(cores) => cores.get(),
             _ if machine < ENDPOINT_MACHINES => 8,
             Machines::Sites => 4,
-            Machines::Fleet => 1,
+            Machines::Fleet | Machines::Crowd => 1,
         }
     }
 

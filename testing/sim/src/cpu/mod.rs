@@ -101,8 +101,8 @@ impl Scheduler {
         let mut rng = ChaCha8Rng::seed_from_u64(seed.rotate_left(32));
         let machines = placement.into_iter().flat_map(|placement| (0..placement.count).map(move |it| (placement, it)));
         let machine = |(placement, number): (Placement, usize)| Machine {
-            slowness: placement.draw_slowness(&mut rng),
-            steal: placement.steal_share().map(Steal::new),
+            slowness: placement.draw_slowness(number, &mut rng),
+            steal: placement.steal_share(number).map(Steal::new),
             free_at: vec![Duration::ZERO; placement.cores(number)],
             queue: VecDeque::new(),
             alarm: Alarm::default(),
