@@ -55,3 +55,18 @@ stream is served while `main` cannot elect, as when it is damaged at two members
 
 ## What was measured
 
+All of it ran on real processes, in a build without link-time optimisation, on three cores of a host whose load average was 45 to 470. So the
+counts hold, and the times say little. The outside check has four streams, and takes each disk as soon as the status allows.
+
+| What | Result |
+|---|---|
+| The check's storms on seeds 7201 to 7210, before `main` opened as the others do | 10 of 10 hold with groups of three, and 10 of 10 with single ends |
+| Its refusals with groups, and its five cases for tunnels with groups and with single ends | All hold. In an earlier run with groups, at a load of 300 to 470, c104 gave up at operation 138, which was executed. Both sides had the same frames |
+| Its commands beside bulk, with single ends | The four rows at 20 Mbit/s hold. Seven others cannot tell, and one on a narrowing line **breaks**: a p99 of 3.6 s, against 1.0 s alone. None was repeated on a quiet host |
+| Six of the witness's drills with a stream in each direction, among them failovers in a siege, growth and replaced members | No breach in any stream. `old-disks-with-streams` was stopped after seven minutes, since its backfills outgrew the disk's share |
+| The trial with a declared stream, half of them reversed | 100 seeds with single ends and 24 with groups pass |
+| The longest wait in two further streams when a leader is killed, 12 times | A median of 0.7 and 0.9 s, and 2.3 s at most. `main`'s was not recorded |
+| An idle member with three streams | 0.14 cores. One with `main` alone was not measured |
+
+One mistake was caught by a test of withdrawn keys. The endpoint's three seconds for its neighbours' word began before its log was read, so a slow
+start would have used them up. They begin once the streams have opened, as before.

@@ -49,5 +49,8 @@ From `bench/tunnel`, on 16 cores of a machine whose load average was about 100, 
 | Four relays, two runs: eight greedy connections on a line of 20 Mbit/s | 15 Mbit/s, and no reset | |
 
 c104 2.2.1 fails some operations by itself, as the last row shows: it timed out on selects whose answers it had received. The frames of the two failures on `corvane` were
-not recorded, so they are not proven to be c104's. The cause of the tail was not traced. The tunnel sets no timer on a byte's way, so the guess is a lone packet that
+not recorded, so they are not proven to be c104's. They were no lost commands, since the substation executed all 1,002. Nor can a tunnel skip an answer and go on, so
+either c104 overlooked it, or it came after c104's 5 s, or the connection was reset. `bench/tunnel c104` now compares both sides' frames, and counts the failures that were
+answered in time. With no tunnel at all (`bench/tunnel bare`), 12 of 4,000 operations failed so on a busy host, all at the select. The run through `corvane` has not been repeated.
+The cause of the tail was not traced. The tunnel sets no timer on a byte's way, so the guess is a lone packet that
 is lost to a corrupt relay, on a router that has little traffic to learn from.

@@ -144,8 +144,9 @@ fn an_evacuation_moves_every_stream_and_a_spare_that_lacks_one_is_not_well() {
     let mut mesh = running();
     let mut config = mesh.config("sender");
     let endpoint = config.endpoint.as_mut().unwrap();
-    for address in [&mut config.listen, &mut endpoint.api, &mut endpoint.admin] {
-        address.set_port(address.port() + 100);
+    let spare_ports = Mesh::empty("tcp").first_port..;
+    for (address, port) in [&mut config.listen, &mut endpoint.api, &mut endpoint.admin].into_iter().zip(spare_ports) {
+        address.set_port(port);
     }
     [config.key, config.charter, endpoint.data] = ["node.key", "charter", "data"].map(Into::into);
     let history = endpoint.streams.remove("history").unwrap();
