@@ -29,6 +29,8 @@ pub struct Floods {
     pub found: Option<Vec<Edge>>,
     /// Nothing else is known to get through, until data does.
     pub are_urgent: bool,
+    /// In a vast mesh, until the fallback modes may wake all of it too.
+    pub are_barred: bool,
 }
 
 /// How the stream is doing.
@@ -75,6 +77,9 @@ impl Floods {
     }
 
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
+        if self.are_barred {
+            return None;
+        }
         // Every neighbour is sent it, and reports.
         let line_interval =
             3.0 * HEADER_BYTES * map.graph.next_hops[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
@@ -120,7 +125,8 @@ fn bar_known(map: &Map, flood: &mut Flood, rng: &mut impl Rng) {
     let strength = rng.random::<f64>().sqrt();
     for vertex in GOAL + 1..map.graph.names.len() {
         let busy = if map.reputation.is_busy(vertex) { PRIOR } else { -PRIOR };
-        if strength * (map.reputation.relay(vertex).data_loss_probability + busy) > rng.random() {
+        let doubt = (map.trust.standard_doubt(vertex) + map.reputation.relay(vertex).loss_probability) / 2.0;
+        if strength * (doubt + busy) > rng.random() {
             flood.bar(map.graph.names[vertex]);
         }
     }

@@ -25,8 +25,9 @@
   register: scree_status
   until: >-
     scree_status.json.health | default('') == 'ok'
-    or scree_unfinished is defined and scree_status.json.main_health | default('') == 'ok'
-    and not scree_status.json.streams | dict2items | rejectattr('key', 'eq', scree_unfinished) | rejectattr('value.health', 'eq', 'ok') | list
+    or scree_unfinished is defined and scree_status.json.findings is defined
+    and not scree_status.json.findings | rejectattr('reason', 'eq', 'streams_differ')
+    | rejectattr('words', 'match', 'In the stream ' ~ scree_unfinished ~ ':') | list
   retries: "{{ scree_status_retries }}"
   delay: 2
   run_once: true
