@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use itertools::Itertools;
 use scree_base::{NodeId, PublicKey, decode};
-use scree_group::{Member, Refusal, Report, Seat, Stranding};
+use scree_group::{Member, Refusal, Report, Seat, Standing, Stranding};
 use scree_group_net::Arrival;
 use scree_mesh::{Line, MeshEndpoint, Routes};
 use scree_net::Handle;
@@ -84,7 +84,10 @@ pub async fn hand_over(driver: &Driver<impl Role>, hosted: &Hosted, to: Option<N
     })??;
     let deadline = Instant::now() + HANDOVER_WAIT_MAX;
     loop {
-        let (Report { leader, wait, .. }, end) = order(driver, |member| (member.report(), member.roster().end))?;
+        let (Report { leader, wait, members, .. }, end) =
+            order(driver, |member| (member.report(), member.roster().end))?;
+        // A slow sync of the new term makes the group wait too, but only for a moment.
+        let is_heir_gone = wait.is_some() && !matches!(members[heir].standing, Standing::Current | Standing::Stalled);
         match leader.filter(|&leader| Some(leader) != own) {
             Some(leader) if to.is_none_or(|to| to == leader) => {
                 let deadline = Instant::now() + CLAIMS_WAIT_MAX;
@@ -94,7 +97,7 @@ pub async fn hand_over(driver: &Driver<impl Role>, hosted: &Hosted, to: Option<N
                 return Ok(member_at(end, leader));
             }
             Some(leader) => bail!("{} has been elected instead", member_at(end, leader)),
-            None if wait.is_some() || Instant::now() >= deadline => {
+            None if is_heir_gone || Instant::now() >= deadline => {
                 bail!("{} has not taken over; see its status", member_at(end, heir))
             }
             None => sleep(CHECK_GAP).await,
