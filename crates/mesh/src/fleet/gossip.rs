@@ -279,9 +279,10 @@ impl Gossip {
         }
     }
 
-    /// Whether a log that goes so far has a later change, which this node would take.
+    /// Whether a log that goes so far has a change that this node has not seen. A later charter that was given by hand
+    /// does not stand for it, since that may be of a fork.
     fn lacks(&self, position: Position) -> bool {
-        position.serial > self.serial && position.extends(self.log.position())
+        position.serial > self.serial.min(self.log.serial()) && position.extends(self.log.position())
     }
 
     /// A relay that has nothing to give goes round once, to let its neighbours know.

@@ -278,6 +278,15 @@ fn one_honest_neighbour_informs_an_endpoint_however_long_it_has_called_in_vain()
     }
 }
 
+/// That charter may be of a fork, and so lack a withdrawal that the log has.
+#[test]
+fn a_later_charter_that_was_given_by_hand_does_not_end_the_wait_for_the_log() {
+    let mut world = restored_receiver_among(Lie::HasNothing);
+    world.restart_with_serial(NodeId::RECEIVER, 9);
+    world.run_until(LOG_WAIT.as_secs(), is_informed);
+    assert!(world.has_log(NodeId::RECEIVER));
+}
+
 #[test]
 fn an_endpoint_waits_a_bounded_time_for_the_last_neighbour_and_then_keeps_asking_it() {
     let mut world = restored_receiver_among(Lie::HasNothing);

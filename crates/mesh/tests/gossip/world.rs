@@ -153,6 +153,14 @@ impl World {
         self.applied[node.index()] = 0;
     }
 
+    /// As if it had been given a charter with that serial, and no log.
+    pub fn restart_with_serial(&mut self, node: NodeId, serial: u64) {
+        self.restart_on_empty_disk(node);
+        let mut charter = Charter::clone(&self.installed[node.index()]);
+        charter.edition.serial = serial;
+        self.nodes[node.index()] = Gossip::new(self.now, &charter, Vec::new(), ChangeLog::default());
+    }
+
     /// Puts the node back to what it is in `earlier`. The other ends of its calls learn of that only by their probes, and
     /// as late as they can.
     pub fn resume(&mut self, node: NodeId, mut earlier: World) {
