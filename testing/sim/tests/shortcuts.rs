@@ -39,16 +39,12 @@ fn assert_keeps_up(attack: Attack) {
     assert!(waits_ms.iter().all(|&it| it < WAIT_P50_MS_MAX), "the stream stays with the gang: {waits_ms:?}");
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "the stream stays with the gang")]
 fn the_stream_leaves_relays_that_drop_all_but_a_light_load() {
     assert_keeps_up(Attack::Turncoat);
 }
 
-/// Known issue.
 #[test]
-#[should_panic(expected = "the stream stays with the gang")]
 fn the_stream_leaves_relays_that_delay_all_but_a_light_load() {
     assert_keeps_up(Attack::Dawdle { ms: 900 });
 }
