@@ -148,16 +148,21 @@ def test_a_socket_gets_lasting_lines_and_then_a_refusal(plant, stack):
 
 def test_a_line_is_taken_back_when_the_lease_is_in_doubt_and_comes_once_under_the_next(plant, stack):
     send(plant, 2)
-    lines = follow(stack, plant, *EXCLUSIVE).stdout
-    await_line(lines)
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "bufsize": 0}
+    read = start(stack, command(plant, "--follow", *EXCLUSIVE), **pipes)
+    await_line(read.stdout)
     kill(plant, "receiver")
-    eventually(lambda: not select.select([lines], [], [], 0)[0])
+    eventually(lambda: not select.select([read.stdout], [], [], 0)[0])
     plant.start(stack, "receiver")
     send(plant, 1)
-    for start_of_mark in ["1:", "2:", "3:"]:
-        mark = lines.readline().decode().split()[0]
-        assert mark.startswith(start_of_mark)
-        assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", mark).returncode == 0
+    marks = []
+    while len(marks) < 3:
+        if read.stdout in select.select([read.stdout, read.stderr], [], [])[0]:
+            marks.append(read.stdout.readline().decode().split()[0])
+        # No sooner, or the confirmation would hide a lease that begins too early.
+        elif b"further lines wait" in read.stderr.readline():
+            assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", marks[-1]).returncode == 0
+    assert [mark[:2] for mark in marks] == ["1:", "2:", "3:"]
 
 
 def test_a_slow_gateway_has_no_backlog_in_its_pipe_to_carry_out_beside_its_standby(plant, stack):
@@ -385,14 +390,53 @@ def test_no_command_goes_stale_in_the_pipe_of_a_read_that_is_stopped(
     assert (os.read(read.stdout.fileno(), 1), read.wait(PATIENCE_S)) == (b"", -signal.SIGKILL)
 
 
-def test_a_line_that_is_begun_outlasts_a_read_that_is_killed(plant: PlainMesh, stack: ExitStack) -> None:
-    send_commands_that_expire(plant, count=3)
+def begin_a_line(plant: PlainMesh, stack: ExitStack, lines: list[bytes], begun: bytes) -> subprocess.Popen[bytes]:
+    """The read offers all the lines at once, and the program takes only `begun`."""
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for line in lines:
+            producer.send(line, attributes=scree.attributes(valid_for=1000))
     read = follow(stack, plant, "--batch", "3")
-    eventually(lambda: fcntl.ioctl(read.stdout, termios.FIONREAD, bytes(4))[0] == len(b"open\n" * 3))
-    assert os.read(read.stdout.fileno(), 2) == b"op"
+    eventually(lambda: fcntl.ioctl(read.stdout, termios.FIONREAD, bytes(4))[0] == len(b"".join(lines)) + len(lines))
+    assert os.read(read.stdout.fileno(), len(begun)) == begun
+    return read
+
+
+@pytest.mark.parametrize(
+    ("lines", "begun", "rest"), [([b"open"] * 3, b"op", b"en\n"), ([b"open", b"reopen"], b"open\nre", b"open\n")]
+)
+def test_a_line_that_is_begun_outlasts_a_read_that_is_killed(
+    plant: PlainMesh, stack: ExitStack, lines: list[bytes], begun: bytes, rest: bytes
+) -> None:
+    read = begin_a_line(plant, stack, lines, begun)
     read.kill()
     time.sleep(2)
-    assert read.stdout.read() == b"en\n"
+    assert read.stdout.read() == rest
+
+
+def test_a_read_that_has_ended_takes_no_line_of_its_successor_in_the_same_pipe(
+    plant: PlainMesh, stack: ExitStack
+) -> None:
+    """Its second process gets its turn late."""
+    send_commands_that_expire(plant, count=1)
+    out, into = os.pipe()
+    lines, writing = stack.enter_context(open(out, "rb", buffering=0)), stack.enter_context(open(into, "wb"))
+    first = start(stack, command(plant, "--follow"), stdout=writing)
+    assert lines.readline() == b"open\n"
+    child = int("".join(it.read_text() for it in Path(f"/proc/{first.pid}/task").glob("*/children")))
+    second_process = os.pidfd_open(child)
+    stack.callback(os.close, second_process)
+    # It acts when its input ends, which this handle puts off.
+    with open(f"/proc/{child}/fd/0", "wb"):
+        # The read holds this signal back until it has seen that the line is taken.
+        first.terminate()
+        first.wait(PATIENCE_S)
+        with scree.Producer(plant.sender_api, "other") as producer:
+            producer.send(b"open", attributes=scree.attributes(valid_for=1000))
+        second = start(stack, command(plant, "--from", "2"), stdout=writing)
+        await_line(lines)
+    assert select.select([second_process], [], [], PATIENCE_S)[0]
+    writing.close()
+    assert (lines.read(), second.wait(PATIENCE_S)) == (b"open\n", 0)
 
 
 def test_a_read_that_is_stopped_for_less_than_its_line_holds_goes_on(plant: PlainMesh, stack: ExitStack) -> None:

@@ -224,7 +224,7 @@ impl<'a> Delivery<'a> {
         self.answers.iter().for_each(|answers| answers.forget(messages.len()));
         messages.into_iter().rev().for_each(|message| self.waiting.push_front(message));
         (self.offered_bytes, self.stay) = (0, None);
-        Ok(())
+        self.brief_sentry(0)
     }
 
     /// The messages come again under a lease that is certain, unless another gateway has carried them out.
@@ -238,6 +238,7 @@ impl<'a> Delivery<'a> {
     /// What is to be printed now, if anything.
     fn next_lines(&mut self) -> Result<Option<Vec<u8>>> {
         let mut portion = Portion { owed: self.answers.as_ref().map_or(0, Answers::owed), ..Portion::default() };
+        let in_pipe = self.offered.len();
         while let Some(verdict) = self.judge_next() {
             match self.add(&mut portion, verdict) {
                 Ok(true) => {}
@@ -247,23 +248,19 @@ impl<'a> Delivery<'a> {
             }
         }
         self.output.hold_signals(!self.offered.is_empty())?;
-        self.brief_sentry(!portion.lines.is_empty())?;
+        self.brief_sentry(self.offered.len() - in_pipe)?;
         if let Some(answers) = self.answers.as_ref().filter(|_| !portion.marks.is_empty()) {
             answers.expect(portion.marks);
         }
         Ok(Some(portion.lines).filter(|lines| !lines.is_empty()))
     }
 
-    fn brief_sentry(&mut self, will_print: bool) -> Result<()> {
+    fn brief_sentry(&self, unwritten: usize) -> Result<()> {
         let has_lease_at_stake = self.offered.iter().any(|it| it.message.is_some());
         let lease = self.reader.leased_until().filter(|_| has_lease_at_stake);
         let left = self.time_left().min(lease.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now())));
-        let Some(sentry) = &mut self.sentry else { return Ok(()) };
-        sentry.set_time_left(left)?;
-        if will_print {
-            sentry.set_lines(&Vec::from_iter(self.offered.iter().map(|it| &it.line[..])))?;
-        }
-        Ok(())
+        let Some(sentry) = &self.sentry else { return Ok(()) };
+        Ok(sentry.brief(left, self.offered.iter().map(|it| &it.line[..]), unwritten)?)
     }
 
     fn is_next_barred(&self) -> bool {

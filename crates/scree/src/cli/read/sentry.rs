@@ -2,6 +2,7 @@
 //!
 //! It ends a read that is still stopped when an offer ceases to hold. One that woke would take the line for read.
 
+use std::cmp::max_by_key;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -10,12 +11,13 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use borsh::BorshDeserialize;
 use nix::sys::signal::{SigSet, Signal, kill};
 use nix::unistd::Pid;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
 use rustix::io::ioctl_fionread;
-use scree_base::{decode, encode};
+use scree_base::encode;
 
 use super::consumer::state_of;
 use super::pipe::{empty, pick_out, reopen};
@@ -27,10 +29,13 @@ const LOOK_GAP: Duration = Duration::from_millis(50);
 
 pub struct Sentry {
     _process: Warden,
-    /// When the first offer ceases to hold, in Unix microseconds, and then the lines that may be in the pipe.
+    /// The [`Stakes`], and then the lines that were on offer at the last write to the pipe.
     orders: File,
-    has_lines: bool,
 }
+
+/// When the first offer ceases to hold in Unix microseconds, how many of the last lines are still on offer, and how many of
+/// those are just being written.
+type Stakes = [u64; 3];
 
 /// Its standard input ends with the read, its output is the orders, and its error output is the path of the pipe.
 #[derive(clap::Args)]
@@ -44,21 +49,19 @@ impl Sentry {
         let orders = File::from(memfd_create("scree offers", MemfdFlags::CLOEXEC)?);
         let outputs = [orders.try_clone()?.into(), pipe_path.try_clone_to_owned()?.into()];
         let _process = Warden::spawn(["guard", &std::process::id().to_string()], outputs)?;
-        Ok(Sentry { _process, orders, has_lines: false })
+        Ok(Sentry { _process, orders })
     }
 
-    /// Precedes each write to the pipe.
-    pub fn set_lines(&mut self, lines: &[&[u8]]) -> io::Result<()> {
-        if !std::mem::replace(&mut self.has_lines, !lines.is_empty()) && lines.is_empty() {
-            return Ok(());
-        }
-        let bytes = encode(&lines);
-        self.orders.write_all_at(&bytes, size_of::<u64>() as u64)?;
-        self.orders.set_len((size_of::<u64>() + bytes.len()) as u64)
-    }
-
-    pub fn set_time_left(&self, left: Duration) -> io::Result<()> {
-        self.orders.write_all_at(&unix_us_after(left).to_le_bytes(), 0)
+    /// Follows each change of the offers, and precedes the write of the last `unwritten` of them.
+    pub fn brief<'a>(
+        &self,
+        left: Duration,
+        offers: impl ExactSizeIterator<Item = &'a [u8]>,
+        unwritten: usize,
+    ) -> io::Result<()> {
+        let stakes: Stakes = [unix_us_after(left), offers.len() as u64, unwritten as u64];
+        let bytes = if unwritten == 0 { encode(&stakes) } else { encode(&(stakes, Vec::from_iter(offers))) };
+        self.orders.write_all_at(&bytes, 0)
     }
 }
 
@@ -86,19 +89,36 @@ fn has_unread(pipe_path: BorrowedFd) -> bool {
 fn take_back(mut orders: File, pipe_path: BorrowedFd) -> Result<()> {
     let mut bytes = Vec::new();
     orders.rewind().and_then(|()| orders.read_to_end(&mut bytes))?;
-    let lines: Vec<Vec<u8>> = decode(bytes.get(size_of::<u64>()..).unwrap_or_default())?;
+    // What follows them is left from longer orders.
+    let ([_, offered, unwritten], lines) = <(Stakes, Vec<Vec<u8>>)>::deserialize(&mut &bytes[..])?;
+    let lines = &lines[lines.len().saturating_sub(offered as usize)..];
     if lines.is_empty() {
         return Ok(());
     }
     // First, so that a program in mid-line does not find the end of its input.
     let mut pipe = File::from(reopen(pipe_path, OFlags::WRONLY)?);
-    let held = empty(pipe_path)?;
-    // The last ones may never have been written.
-    let picks = (1..=lines.len()).rev().map(|written| pick_out(&held, lines[..written].iter().map(Vec::as_slice)));
-    let rest = picks.into_iter().find(|&(count, _)| count > 0).map(|(_, rest)| rest);
-    Ok(pipe.write_all(rest.as_ref().unwrap_or(&held))?)
+    Ok(pipe.write_all(&rest_of(&empty(pipe_path)?, lines, unwritten as usize))?)
+}
+
+/// The last write has happened whole or not at all, and the true account explains more lines.
+fn rest_of(held: &[u8], lines: &[Vec<u8>], unwritten: usize) -> Vec<u8> {
+    let pick = |written: usize| pick_out(held, lines[..written].iter().map(Vec::as_slice));
+    max_by_key(pick(lines.len().saturating_sub(unwritten)), pick(lines.len()), |&(count, _)| count).1
 }
 
 fn unix_us_after(wait: Duration) -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(wait).as_micros().try_into().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_gap_is_left_whether_or_not_the_last_write_has_happened() {
+        let lines = ["open\n", "shut\n", "open\n"].map(Vec::from);
+        for held in ["open\nshut\n", "shut\n", "open\nshut\nopen\n", "shut\nopen\n"] {
+            assert_eq!(rest_of(held.as_bytes(), &lines, 1), b"", "{held:?}");
+        }
+    }
 }
