@@ -236,7 +236,13 @@ impl Hosted {
     /// An empty name is `main`'s.
     pub fn named(&self, name: &str) -> Result<&Slot, CallError> {
         let name = if name.is_empty() { MAIN } else { name };
-        let unknown = || Cause::UnknownName.with(format!("{NO_SUCH_STREAM} {name:.100}"));
+        // Clients give up at an unknown name, so only one who speaks for the whole site says that.
+        let unknown = || match self.main() {
+            Ok(main) if !main.watch.may_be_elsewhere(name) => {
+                Cause::UnknownName.with(format!("{NO_SUCH_STREAM} {name:.100}"))
+            }
+            _ => Cause::Unavailable.with(format!("this machine's config has no stream {name:.100}")),
+        };
         self.slots.iter().find(|slot| slot.name == name).ok_or_else(unknown)
     }
 

@@ -31,6 +31,8 @@ pub trait Watched: Send + Sync {
     fn look(&self, look: Look) -> BoxFuture<'_, Status>;
     fn add_metrics(&self, status: &Status, families: &mut Families);
     fn hears_far_end(&self) -> bool;
+    /// Of `main`, about a stream that the config does not name: whether another member may serve it.
+    fn may_be_elsewhere(&self, stream: &str) -> bool;
     /// Neither this nor the next two take a lock that the stream holds.
     fn claim(&self) -> Claim;
     fn is_serving(&self) -> bool;
@@ -59,6 +61,11 @@ impl<R: Role> Watched for Watch<R> {
 
     fn hears_far_end(&self) -> bool {
         Watch::hears_far_end(self)
+    }
+
+    fn may_be_elsewhere(&self, stream: &str) -> bool {
+        let is_known = || self.profiles_of_others().any(|(_, it)| it.streams.contains(stream));
+        self.peers.is_some() && (!self.leads() || self.papers.known.names().contains(stream) || is_known())
     }
 
     /// A lone end that is retired, or has been restored beside its group, never catches up, and must draw no clients.

@@ -137,6 +137,24 @@ fn a_member_that_cannot_open_main_still_counts_in_the_other_streams() {
     assert_all_hold(&mesh, 2);
 }
 
+#[test]
+fn a_member_whose_config_lacks_a_stream_sends_its_clients_on_and_only_the_leader_calls_a_name_unknown() {
+    let mut mesh = running();
+    let [_, lacking, _] = mesh.await_whole(SENDERS);
+    leave_out(&mut mesh, lacking, "history");
+    mesh.kill(lacking);
+    wipe(&mesh, lacking, "stream-history");
+    mesh.start(lacking);
+    let handover = format!("group handover --to {lacking} {}", mesh.at(&SENDERS));
+    wait_until("it leads", || {
+        assert_eq!(submit(&mesh, lacking, vec![message("history", 2)]).unwrap_err().code(), Code::Unavailable);
+        mesh.run(&handover, "").status.success()
+    });
+    assert_eq!(submit(&mesh, lacking, vec![message("history", 2)]).unwrap_err().code(), Code::Unavailable);
+    save_in_all(&mesh, 2);
+    mesh.fail(&format!("send --stream nothing --to {}", mesh.apis("sender")), "a\n", "this site has no stream nothing");
+}
+
 /// Both leaders are then alike, and each stream that they know of is well.
 #[test]
 fn a_stream_that_only_one_follower_knows_of_is_not_overlooked() {
