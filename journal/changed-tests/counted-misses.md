@@ -19,12 +19,20 @@ The rates are those of 8563b128, and no other router was played. With so few mis
 
 The search's count has one to spare, since two would pass only 97.6 times in 100. Every seed must keep the promises, which the pause and the search did not check before.
 
-**What is given up.** No count implies the old demand, since a seed that had to hold may now miss within the hard bound. Nobody else has checked these yet.
+**What is given up.** No count implies the old demand, since a seed that had to hold may now miss within the hard bound.
 
 - The pause of 35 s missed on none of 30 seeds, so it keeps its three under a name of its own.
 - The count of hoarders also stands for their seed 1 in `the_fast_router_finds_the_path_among_100_relays...`.
 - `among_scapegoats` also stands for the test that demanded all 47 seeds. Its median replaces the conditions on the first seven.
 - The three expected failures, `..._on_every_seed`, go on to the first seed that misses. That of the scapegoats would have failed if a gap had come before a wait.
+
+**A second reader** compared the code with the old forms, and played nothing. The workloads and the limits of a run are the same, and the table is true to the code. **None of the seven is as strict as its old form**,
+and none is looser about a lost, repeated or wrong message.
+
+- The scapegoats' old form already counted, and allowed 2 long waits in 47 seeds and no long gap. The new one allows 5 of either. The test that allowed none is now an expected failure.
+- The idle links' dropper was named on each of 8 seeds. It may now go wholly unnamed on 3 of 24, and no expected failure says so, although the promise is that it is detected.
+- The pause, the backfill, the search and the hoarders trade a few fixed seeds for a rate. They catch a worse router more surely, and one bad seed less so. Only the pause has an expected failure for its misses.
+- The throttles' test was an expected failure, so its count is a gain. Only its demand of a third, on seed 1, may now miss.
 
 ## With the defence taken out
 

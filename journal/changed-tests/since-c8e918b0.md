@@ -26,4 +26,7 @@ No demand changed. None of these races was seen to happen, apart from those two.
 | A file is sealed, before it is harmed | `rot_in_the_only_copy...`, the two of `harm_a_file_and_lose_the_other_copy`, `files_that_go_under_a_running_end...`, `a_fenced_sender_with_the_only_copy...`, `test_a_standby_needs_nothing_that_was_confirmed...` |
 | The sender's anchor has noted the messages as saved, before both folders are put back. Until then it would bring them back, and no stop would be due | Both `..._a_history_that_was_rolled_back`, `a_second_upgrade_goes_on...`, the two that call Kafka's `roll_back`, and `test_a_standby_is_refused_after_a_rollback...`, which has its single commit again |
 
-No status shows that note, so the tests read it from the anchor's `reach`. Nobody else has checked these changes.
+No status shows that note, so the tests read it from the anchor's `reach`.
+
+**A second reader** read the commit that made these changes. The four tightened tests demand more than before, and the waits remove no assertion. One set-up is kinder by design: no test now restores both folders in the moment
+before the anchor's note, where nothing is lost and no stop is due. The crowded machines' test stays looser, as the table says. The search of the whole range was not repeated.

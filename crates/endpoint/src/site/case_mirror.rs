@@ -287,6 +287,26 @@ mod tests {
         assert!(!ends[0].0.is_copied());
     }
 
+    /// Each relay offends once, and no note is lost or late. See `journal/attacking-streams-in-groups.md`.
+    #[test]
+    #[should_panic(expected = "a drain has to wait")]
+    fn relays_that_offend_in_turn_do_not_hold_up_a_drain() {
+        let mut ends = [true, false].map(End::new);
+        let is_ever_copied = (0..=u8::MAX).cartesian_product(0..3).any(|(relay, look)| {
+            let now = Instant::START + Duration::from_millis(250) * (3 * u32::from(relay) + look);
+            if look == 0 {
+                ends[0].store(now, &[offence(relay, now.since_start().as_secs())]);
+            }
+            for from in [0, 1] {
+                let cases = ends[from].0.poll_note(now).map(|note| ends[1 - from].0.handle_note(now, note));
+                ends[1 - from].store(now, &cases.unwrap_or_default());
+            }
+            ends[0].0.is_copied()
+        });
+        assert_eq!(ends[1].counts().len(), ends[0].counts().len());
+        assert!(is_ever_copied, "a drain has to wait, although each case has crossed at once");
+    }
+
     #[test]
     fn each_case_of_a_relay_that_offends_for_a_year_crosses() {
         let (mut ends, mut since_s) = ([true, false].map(End::new), 0);
