@@ -215,18 +215,21 @@ fn a_right_in_one_stream_opens_no_other() {
     client(&mesh, "old", "--submit * --read");
     client(&mesh, "desk", "--stream history --submit p --read-stream results --read");
     mesh.start_all();
+    wait_until("all streams are open", || rights_at_sender(&mesh, "old").iter().all(Option::is_some));
     // It may submit to main and to history, and read results.
-    assert_eq!(rights_at_sender(&mesh, "old"), [true, false, false]);
-    assert_eq!(rights_at_sender(&mesh, "desk"), [false, true, true]);
+    assert_eq!(rights_at_sender(&mesh, "old"), [true, false, false].map(Some));
+    assert_eq!(rights_at_sender(&mesh, "desk"), [false, true, true].map(Some));
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn rights_at_sender(mesh: &Mesh, name: &str) -> [bool; 3] {
+async fn rights_at_sender(mesh: &Mesh, name: &str) -> [Option<bool>; 3] {
     let [ca, certificate, key] = ["ca.crt".to_owned(), format!("{name}.crt"), format!("{name}.key")]
         .map(|it| fs::read(mesh.path("pki").join(it)).unwrap());
     let channel = connect_with(&mesh.api("sender").to_string(), Some(&Tls { ca, certificate, key })).await.unwrap();
-    let is_allowed =
-        |outcome: Result<(), Status>| outcome.is_ok() || outcome.unwrap_err().code() != Code::PermissionDenied;
+    let is_allowed = |outcome: Result<(), Status>| match outcome {
+        Err(status) if status.message().contains("is not open") => None,
+        outcome => Some(!outcome.is_err_and(|it| it.code() == Code::PermissionDenied)),
+    };
     let submit = async |stream| {
         let call = SenderClient::new(channel.clone()).submit(tokio_stream::iter([message(stream, 1)])).await;
         call?.into_inner().message().await.map(drop)
