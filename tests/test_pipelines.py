@@ -419,7 +419,7 @@ def test_a_read_that_has_ended_takes_no_line_of_its_successor_in_the_same_pipe(
     """Its second process gets its turn late."""
     send_commands_that_expire(plant, count=1)
     out, into = os.pipe()
-    lines, writing = stack.enter_context(open(out, "rb", buffering=0)), stack.enter_context(open(into, "wb"))
+    lines, writing = stack.enter_context(os.fdopen(out, "rb", buffering=0)), stack.enter_context(os.fdopen(into, "wb"))
     first = start(stack, command(plant, "--follow"), stdout=writing)
     assert lines.readline() == b"open\n"
     child = int("".join(it.read_text() for it in Path(f"/proc/{first.pid}/task").glob("*/children")))
