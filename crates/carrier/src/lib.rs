@@ -13,16 +13,19 @@ use frame::Header;
 pub use frame::{Badge, StatusKey};
 pub use port::{Port, may_send_note, send_note};
 use scree_base::{Instant, Lane, Rope};
-use scree_mesh::{Conviction, Event};
+use scree_mesh::{Conviction, Event, MeshEndpoint};
 use scree_stream::{Endpoint, STREAMS_MAX, StreamId};
 
 /// A site's streams, numbered from `main` at 0. The sites need not agree on the numbers, or on the classes.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Carrier {
     /// From stream 1 on.
     badges: Vec<Badge>,
     strays: u64,
     far_streams: Option<u8>,
+    /// The far site's latest of each further stream, and whether any has changed since the last prompt.
+    far_statuses: [Bytes; STREAMS_MAX],
+    has_news: bool,
 }
 
 #[derive(Debug)]
@@ -71,8 +74,20 @@ impl Carrier {
             }
             Event::Convicted(conviction) => Some(Delivery::Convicted(conviction)),
         };
+        if let Some(Delivery::Stream(number @ 1.., Input::Status(status))) = &delivery
+            && self.far_statuses[*number] != status
+        {
+            (self.far_statuses[*number], self.has_news) = (Bytes::copy_from_slice(status), true);
+        }
         self.strays += u64::from(delivery.is_none());
         delivery
+    }
+
+    /// Call it after sorting. A far stream with a new status may have only just opened, and so missed ours.
+    pub fn prompt(&mut self, mesh_endpoint: &mut MeshEndpoint) {
+        if std::mem::take(&mut self.has_news) {
+            mesh_endpoint.repeat_flow_statuses();
+        }
     }
 
     /// How many streams the far site knows of, by the last status of `main` that was sorted.

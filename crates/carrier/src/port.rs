@@ -39,6 +39,9 @@ impl Port {
         match (call, badge) {
             (MeshCall::Send { lane, item, payload_bytes }, _) => {
                 mesh_endpoint.send_in(flows[lane], self.frame(item), payload_bytes);
+                if badge.is_some() {
+                    mesh_endpoint.repeat_flow_statuses();
+                }
             }
             (MeshCall::SendIfIdle(lane, item), _) => mesh_endpoint.send_if_idle(flows[lane], self.frame(item)),
             (MeshCall::Clear, _) => mesh_endpoint.clear(&flows.0),

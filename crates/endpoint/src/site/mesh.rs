@@ -65,6 +65,7 @@ pub fn run(
                 None => {}
             }
         }
+        carrier.prompt(mesh_endpoint);
         for (number, inputs) in inputs.iter_mut().enumerate().filter(|(_, inputs)| !inputs.is_empty()) {
             hosted.deliver(&carrier, number, std::mem::take(inputs), mesh_endpoint.packet_gap());
         }

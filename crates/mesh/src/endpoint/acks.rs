@@ -30,6 +30,8 @@ pub struct WayBack {
     pub arrived_at: Instant,
     /// Of the packet's planned path, as its origin has signed it. A flood has none.
     pub rtt: Option<Duration>,
+    /// It is of a backlog, so the answer to the next will soon carry any new status.
+    pub is_followed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -56,7 +58,7 @@ impl Acks {
 
     pub fn handle_status_change(&mut self) {
         self.hold_until = None;
-        let usable = self.recent.iter_mut().filter(|(_, acks)| *acks < ACKS_PER_PACKET_MAX);
+        let usable = self.recent.iter_mut().filter(|(way, acks)| *acks < ACKS_PER_PACKET_MAX && !way.is_followed);
         for (way, acks) in usable.sorted_by_key(|(way, _)| way.rtt.unwrap_or(Duration::MAX)).take(STATUS_WAYS) {
             if self.owed.iter().all(|owed| owed.packet != way.packet) {
                 self.owed.push_front(*way);

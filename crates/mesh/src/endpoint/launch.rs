@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::mpsc::{SyncSender, TrySendError};
-use std::time::Duration;
 
 use rand::Rng;
 use scree_base::{Instant, NodeId};
@@ -14,7 +13,7 @@ use crate::erasure::Shard;
 use crate::mode::Layer;
 use crate::outbox::length;
 use crate::router::Plan;
-use crate::wire::{Course, Micros, Proof, VerifiedPacket};
+use crate::wire::{Course, ForwardingGraph, Proof, VerifiedPacket};
 
 impl MeshEndpoint {
     /// At high rates it then leaves encrypting and signing to another thread, which answers by
@@ -38,6 +37,7 @@ impl MeshEndpoint {
     pub(super) fn send_on_router(&mut self, now: Instant) {
         self.router.handle_passed(std::mem::take(&mut self.slide.signed_bytes));
         self.slide.repeated_bytes_max = self.router.handle_repeats(std::mem::take(&mut self.slide.repeated_bytes));
+        self.ways_back.take().for_each(|relays| self.router.handle_way_back(now, &relays));
         let plans = self.router.poll_plans(now, &mut self.outbox, self.serial + 1);
         self.launch(now, plans);
         self.gauge_line(now, None);
@@ -51,10 +51,10 @@ impl MeshEndpoint {
         }
     }
 
-    /// `rtt` is that of the far end's packets, if it is they that fill the line.
-    pub(super) fn gauge_line(&mut self, now: Instant, rtt: Option<Micros>) {
-        while let Some(peer) = self.router.poll_ping(now, rtt, self.slide.charter.links()) {
-            self.slide.links.poke(now, peer, Duration::ZERO);
+    /// `oncoming` is that of a packet of the far end's, if it is those that fill the line.
+    pub(super) fn gauge_line(&mut self, now: Instant, oncoming: Option<&ForwardingGraph>) {
+        while let Some((peer, idle_time)) = self.router.poll_ping(now, oncoming, self.slide.charter.links()) {
+            self.slide.links.poke(now, peer, idle_time);
         }
     }
 

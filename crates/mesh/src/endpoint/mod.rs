@@ -22,6 +22,7 @@ mod seal;
 mod sealing;
 mod shards;
 mod survey;
+mod ways_back;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU32;
@@ -48,6 +49,7 @@ use seal::{Seal, Status, Ticket};
 pub use sealing::{Sealed, Sealing};
 use serde::{Deserialize, Serialize};
 pub use survey::Survey;
+use ways_back::WaysBack;
 
 use crate::limits::STATUS_BYTES_MAX;
 use crate::mode::Layer;
@@ -116,6 +118,7 @@ pub struct MeshEndpoint {
 
     inbox: Inbox,
     acks: Acks,
+    ways_back: WaysBack,
     incarnations: Incarnations,
 }
 
@@ -195,6 +198,7 @@ impl MeshEndpoint {
             flooding: Flooding::default(),
             exclusions: VecDeque::new(),
             acks: Acks::default(),
+            ways_back: WaysBack::default(),
             incarnations: Incarnations::default(),
         }
     }
@@ -237,6 +241,11 @@ impl MeshEndpoint {
         self.auditor.get_or_insert_with(|| Auditor::new(*self.slide.charter.signer()));
     }
 
+    /// The far end may lack the flows' statuses, so they are repeated often again for a while.
+    pub fn repeat_flow_statuses(&mut self) {
+        self.flow_statuses.stir();
+    }
+
     /// Should several machines answer for the far end, items go to the one that has joined this session too. 0 is none.
     /// The far end is told with the next status.
     pub fn join(&mut self, session: u16) {
@@ -267,9 +276,9 @@ impl MeshEndpoint {
         }
     }
 
-    /// The sender always keeps routes ready. The receiver only answers, unless it has items or flows' statuses of its own.
+    /// The sender always keeps routes ready. The receiver only answers, unless it has items of its own, or lately had.
     fn is_active(&self) -> bool {
-        self.far_end == NodeId::RECEIVER || !self.outbox.is_empty() || !self.flow_statuses.is_empty()
+        self.far_end == NodeId::RECEIVER || !self.outbox.is_empty() || self.flow_statuses.is_lively()
     }
 
     fn is_routing(&self) -> bool {

@@ -47,12 +47,16 @@ impl MeshEndpoint {
         }
         self.router.handle_passed(packet.packet().wire_bytes());
         if let Some(forwarding_graph) = packet.forwarding_graph().filter(|_| !self.is_routing()) {
-            self.gauge_line(now, Some(forwarding_graph.rtt));
+            self.gauge_line(now, Some(forwarding_graph));
+            if !self.flow_statuses.is_empty() {
+                self.ways_back.note(self.far_end, forwarding_graph, upstream.call.peer);
+            }
         }
         let (id, incarnation, serial, events_before) =
             (packet.id(), packet.incarnation, packet.serial, self.events.len());
         let (origin, rtt) =
             (packet.origin, packet.forwarding_graph().map(|forwarding_graph| forwarding_graph.rtt.into()));
+        let is_bulk = packet.forwarding_graph().is_some_and(|forwarding_graph| forwarding_graph.is_bulk);
         self.slide.hold(now, packet.clone(), Some(upstream));
         if let Some(envelope) = self.unpack(now, packet) {
             self.inbox.note_arrival(incarnation, serial, &envelope);
@@ -66,6 +70,7 @@ impl MeshEndpoint {
                 upstream: upstream.call.peer,
                 arrived_at: now,
                 rtt,
+                is_followed: is_bulk && !envelope.pieces.is_empty(),
             };
             let completed_items = self.events.range(events_before..).any(|event| matches!(event, Event::Item(_)));
             self.acks.handle_packet(way, completed_items);

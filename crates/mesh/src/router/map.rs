@@ -4,6 +4,7 @@ use super::delays::Delays;
 use super::droppers::Droppers;
 use super::graph::{Edge, GOAL, Graph, ORIGIN};
 use super::reputation::Reputation;
+use super::rest::Rest;
 use super::trust::Trust;
 use super::tuning::*;
 
@@ -14,6 +15,7 @@ pub struct Map {
     pub reputation: Reputation,
     pub trust: Trust,
     pub droppers: Droppers,
+    pub rest: Rest,
     pub now: f64,
     pub rtt: f64,
     /// When the quickest known path was last sought, and its round trip.

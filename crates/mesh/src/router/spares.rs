@@ -46,7 +46,13 @@ impl Spares {
     pub fn path(&mut self, map: &Map, rng: &mut impl Rng) -> Option<Vec<Edge>> {
         let path = match self.requests.pop()? {
             SpareProbe::Along(relays) => map.graph.follow(relays.into_iter().chain([map.graph.names[GOAL]])),
-            SpareProbe::Around(relays) => draw(map, &relays, rng),
+            SpareProbe::Around(relays) if has_every_door(map, &relays) => return None,
+            SpareProbe::Around(relays) => {
+                if map.rest.pause().is_some() {
+                    self.requests.retain(|it| matches!(it, SpareProbe::Along(_)));
+                }
+                draw(map, &relays, rng)
+            }
         };
         (map.graph.is_path(&path) && !path.iter().any(|&edge| map.is_excluded(edge))).then_some(path)
     }
@@ -58,6 +64,12 @@ impl Spares {
             worked.push(map.graph.relays(path));
         }
     }
+}
+
+/// Whether all neighbours of one end are among them. There is then no further path to be found.
+fn has_every_door(Map { graph, is_vast, .. }: &Map, relays: &[NodeId]) -> bool {
+    let is_taken = |&edge: &Edge| relays.contains(&graph.names[graph.head[edge]]);
+    !is_vast && [ORIGIN, GOAL].iter().any(|&end| graph.next_hops[end].iter().all(is_taken))
 }
 
 /// Delay is no part of the price, since a slow path is a spare too.
