@@ -167,9 +167,8 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         let fallback = self.fallbacks.get_mut(&connection.peer).filter(|_| connection.side == Side::Dialled);
         match socket {
             Some((TransportKind::Tcp, socket)) => {
-                let bytes = transmit.head.len() + transmit.body.len();
                 self.tcp.send(&mut self.peers, now, socket, transmit);
-                if fallback.is_some_and(|it| it.handle_tcp_send(now, bytes, || self.tcp.wire.progress(socket))) {
+                if fallback.is_some_and(|it| it.handle_tcp_send(now, || self.tcp.wire.progress(socket))) {
                     self.quic.dial(&mut self.peers, now, connection.peer);
                 }
             }

@@ -94,7 +94,6 @@ enum State {
 struct Trial {
     ends_at: Instant,
     judged_at: Instant,
-    sent_bytes: usize,
     is_won: bool,
     quic_answers_per_s: f64,
     is_answered_better: bool,
@@ -154,20 +153,18 @@ impl Fallback {
     }
 
     /// For each frame that goes over TCP. Returns whether to dial over QUIC, which replaces the connection if it answers.
-    pub fn handle_tcp_send(&mut self, now: Instant, bytes: usize, progress: impl FnOnce() -> Progress) -> bool {
+    pub fn handle_tcp_send(&mut self, now: Instant, progress: impl FnOnce() -> Progress) -> bool {
         if self.trial.is_some() {
             self.toil.look(now, progress);
         }
         self.judge_trial(now);
-        match (&mut self.trial, &self.state) {
-            (Some(trial), _) => trial.sent_bytes += bytes,
+        match (&self.trial, &self.state) {
             (None, &State::OnTcp(due, pause)) if due <= now => {
                 self.state = State::OnTcp(now + pause, RETRY_PAUSE_MAX.min(2 * pause));
-                return true;
+                true
             }
-            (None, _) => {}
+            _ => false,
         }
-        false
     }
 
     /// For each frame that goes over QUIC. Returns whether to end the connection for a trial of TCP.
@@ -238,12 +235,11 @@ impl Fallback {
     fn begin_trial(&mut self, now: Instant) {
         let ends_at = now + (STAY_PERIODS << self.wins) * self.period;
         let quic_answers_per_s = std::mem::replace(&mut self.answers, Answers::starting(now)).per_s(now);
-        let (sent_bytes, is_won, is_answered_better, trouble) = Default::default();
+        let (is_won, is_answered_better, trouble) = Default::default();
         self.toil = Toil::default();
         self.trial = Some(Trial {
             ends_at,
             judged_at: now,
-            sent_bytes,
             is_won,
             quic_answers_per_s,
             is_answered_better,
@@ -261,7 +257,8 @@ impl Fallback {
         let is_answered_better = trial.is_answered_better
             || self.quic_bytes_per_s < TRICKLE_BYTES_PER_S
                 && self.answers.per_s(now) > GAIN_MIN * trial.quic_answers_per_s;
-        let bytes_per_s = trial.sent_bytes as f64 / (now - trial.judged_at).as_secs_f64();
+        // A new connection is given the whole of the last one's queue, so what is written says nothing.
+        let bytes_per_s = self.toil.acknowledged_bytes() as f64 / (now - trial.judged_at).as_secs_f64();
         let is_won = is_answered_better || bytes_per_s > GAIN_MIN * self.quic_bytes_per_s;
         if !trial.is_won {
             (self.wins, self.losses) = if is_won { (DOUBLINGS_MAX.min(self.wins + 1), 0) } else { (0, self.losses) };
@@ -274,7 +271,7 @@ impl Fallback {
             if present == Trouble::HeavyLoss { periods_max.min(TRIAL_PERIODS << self.wins >> 1) } else { periods_max };
         let is_stale = present > Trouble::None && self.tried_at.is_some_and(|at| now >= at + periods_max * self.period);
         if is_won && now < trial.ends_at && !is_stale {
-            self.trial = Some(Trial { judged_at: now, sent_bytes: 0, is_won, is_answered_better, trouble, ..trial });
+            self.trial = Some(Trial { judged_at: now, is_won, is_answered_better, trouble, ..trial });
         } else if is_won {
             self.tcp_answers_per_s = Some(std::mem::take(&mut self.answers).per_s(now));
         }
@@ -306,8 +303,13 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
+    /// Of a connection that carries so much in each second.
+    fn carried(bytes_per_s: u64, seconds: u32) -> impl FnOnce() -> Progress {
+        move || Progress { acknowledged_bytes: bytes_per_s * u64::from(seconds), ..Progress::default() }
+    }
+
     /// The transport in each second of twenty minutes. QUIC delivers a megabyte in each.
-    fn transports(cuts_without_queue: u32, queued_rounds: u32, tcp_bytes_per_s: usize) -> Vec<TransportKind> {
+    fn transports(cuts_without_queue: u32, queued_rounds: u32, tcp_bytes_per_s: u64) -> Vec<TransportKind> {
         let (start, mut fallback) = (Instant::now(), Fallback::default());
         let (mut transport, mut totals) = (Quic, Totals::default());
         fallback.handle_connected(start, transport);
@@ -318,7 +320,7 @@ mod tests {
             totals.queued_rounds += queued_rounds;
             let next = match transport {
                 Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
-                Tcp if fallback.handle_tcp_send(now, tcp_bytes_per_s, Progress::default) => Quic,
+                Tcp if fallback.handle_tcp_send(now, carried(tcp_bytes_per_s, totals.rounds / 10)) => Quic,
                 _ => return transport,
             };
             fallback.handle_connected(now, next);
@@ -357,7 +359,7 @@ mod tests {
         assert_eq!([start, start + PATIENCE].map(|now| fallback.dial(now)), [&[Quic][..], &[Quic, Tcp]]);
         fallback.handle_connected(start + PATIENCE, Tcp);
         let minute = (1000..61_000).map(|ms| start + Duration::from_millis(ms));
-        assert_eq!(minute.filter(|&now| fallback.handle_tcp_send(now, 100, Progress::default)).count(), 8);
+        assert_eq!(minute.filter(|&now| fallback.handle_tcp_send(now, Progress::default)).count(), 8);
         assert_eq!(fallback.dial(start + 61 * SECOND), [Quic, Tcp]);
     }
 
@@ -395,7 +397,7 @@ mod tests {
                 fallback.dial(now)[0]
             } else {
                 fallback.handle_answer();
-                if !fallback.handle_tcp_send(now, 200, Progress::default) {
+                if !fallback.handle_tcp_send(now, carried(200, second)) {
                     return Tcp;
                 }
                 Quic
@@ -420,7 +422,7 @@ mod tests {
                 (0..if transport == Tcp { 100 } else { quic_answers }).for_each(|_| fallback.handle_answer());
                 let next = match transport {
                     Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
-                    Tcp if fallback.handle_tcp_send(now, 1000, Progress::default) => Quic,
+                    Tcp if fallback.handle_tcp_send(now, carried(1000, totals.rounds)) => Quic,
                     _ => return transport,
                 };
                 fallback.handle_connected(now, next);
@@ -448,7 +450,7 @@ mod tests {
                 progress.unsent_bytes = unsent_bytes * has_trouble;
                 transport = match transport {
                     Quic if fallback.handle_quic_send(now, totals) => fallback.dial(now)[0],
-                    Tcp if fallback.handle_tcp_send(now, 30_000, || progress) => Quic,
+                    Tcp if fallback.handle_tcp_send(now, || progress) => Quic,
                     _ => return second > 600 && transport == Quic,
                 };
                 fallback.handle_connected(now, transport);
@@ -471,7 +473,7 @@ mod tests {
         fallback.handle_connected(start + left * SECOND, Tcp);
         let progress = |bytes| Progress { acknowledged_bytes: 5 * bytes, resent_bytes: bytes, ..Progress::default() };
         let is_back = |&second: &u32| {
-            fallback.handle_tcp_send(start + (left + second) * SECOND, 15_000, || progress(3000 * u64::from(second)))
+            fallback.handle_tcp_send(start + (left + second) * SECOND, || progress(3000 * u64::from(second)))
         };
         assert_eq!((0..).find(is_back), Some(4));
     }

@@ -56,6 +56,11 @@ impl Toil {
         self.span.resent_bytes += self.seen.resent_bytes.saturating_sub(before.resent_bytes);
     }
 
+    /// Since the trouble was last taken.
+    pub fn acknowledged_bytes(&self) -> u64 {
+        self.span.acknowledged_bytes
+    }
+
     pub fn take_trouble(&mut self) -> Trouble {
         let trouble = self.trouble();
         self.span = Span::default();

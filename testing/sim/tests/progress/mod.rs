@@ -6,6 +6,7 @@ mod gangs;
 mod lines;
 mod links;
 mod recovery;
+mod rest;
 mod turns;
 
 use rand::seq::IndexedRandom;
