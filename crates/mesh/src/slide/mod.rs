@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use custody::{Awaited, Owed};
 use forwarding::Held;
+pub use link::Leeway;
 use link::Subject;
 pub use links::{Links, Rank};
 pub use replay::Seen;
