@@ -50,6 +50,11 @@ impl Incarnations {
         is_news
     }
 
+    /// The one whose status was last given.
+    pub fn latest(&self) -> Option<Incarnation> {
+        self.0.front().map(|known| known.incarnation)
+    }
+
     /// It has had something that this end sent at that time.
     pub fn handle_sign(&mut self, incarnation: Incarnation, at: Instant) {
         self.0

@@ -231,6 +231,9 @@ impl MeshEndpoint {
     }
 
     pub(super) fn handle_status(&mut self, now: Instant, incarnation: Incarnation, status: Status) {
+        if self.incarnations.latest() != Some(incarnation) {
+            self.flow_statuses.stir();
+        }
         if self.incarnations.handle_status(now, incarnation, &status) {
             scree_base::stamp!("far_status {}", status.version);
             self.events.push_back(Event::Status(status.bytes));

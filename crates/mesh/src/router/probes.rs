@@ -16,6 +16,7 @@ pub struct Probes {
     /// The edges to try, the best last.
     targets: Vec<Edge>,
     surveyed_at: f64,
+    visited_at: f64,
     /// By edge, as far as the next survey has come.
     quotes: Vec<Quote>,
 }
@@ -58,6 +59,23 @@ impl Probes {
             }
         }
         None
+    }
+
+    /// For a stream at rest. It tries the far end's links in turn, so that a second machine with that key is heard.
+    pub fn visit(&mut self, map: &Map) -> Option<Vec<Edge>> {
+        if map.now < self.visited_at + REST_VISIT_INTERVAL {
+            return None;
+        }
+        let (graph, news_at) = (&map.graph, |edge: Edge| self.tried_at[edge].max(map.reputation.heard_at(edge)));
+        let door = graph.next_hops[GOAL].iter().map(|edge| edge ^ 1).min_by_key(|&edge| news_at(edge).to_bits())?;
+        let is_due = news_at(door) < map.now - SHORT_MEMORY;
+        self.visited_at = map.now;
+        is_due.then(|| {
+            self.tried_at[door] = map.now;
+            let mut path = graph.tree(ORIGIN, None, |edge| map.price_if_up(edge)).path_to(graph, graph.tail(door));
+            path.push(door);
+            graph.is_path(&path).then_some(path)
+        })?
     }
 
     /// Prices the next edges. Data waits meanwhile, so they are few unless the targets have run out.

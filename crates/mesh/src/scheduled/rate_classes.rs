@@ -16,7 +16,7 @@ use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
     BEHIND, CATCH_UP, CEILING_MAX, CLIMB_CLASSES, COPY_RATE_MAX, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX,
-    DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES,
+    DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, POLL_INTERVAL, RECEIPT_BACKOFF, SEARCH_REST, STOP_BYTES,
     UNEARNED_BONUS_MAX, UNEARNED_GAIN, UNEARNED_MIN, UNEARNED_PER_LINK,
 };
 use super::visits::Visits;
@@ -39,8 +39,11 @@ pub struct RateClasses {
     unearned: usize,
     /// How many more may be, for those that were delivered.
     unearned_bonus: usize,
-    /// When class 0 last sent.
+    /// When class 0 last sent, and when any did.
     polled_at: Instant,
+    planned_at: Instant,
+    /// When data last arrived.
+    delivered_at: Option<Instant>,
     /// When a veteran last delivered.
     carried_at: Option<Instant>,
     /// Class 0 has run out of paths since the last delivery, so no honest path is there.
@@ -100,6 +103,8 @@ impl RateClasses {
             unearned: 0,
             unearned_bonus: 0,
             polled_at: now,
+            planned_at: now,
+            delivered_at: None,
             carried_at: None,
             is_cut_off: false,
             drained_at: now,
@@ -174,12 +179,13 @@ impl RateClasses {
             let is_needed = silence > IDLE_INTERVAL * (index as u32 + 1)
                 || index == 0 && now - self.polled_at >= POLL_INTERVAL
                 || backlog.has_unsent()
+                || self.is_receipt_due(now) && backlog.missing(0..u64::MAX, 1).is_none()
                 || is_overdue && backlog.missing(0..u64::MAX, 1).is_some();
             if is_needed
                 && let Some(flow) = self.next_flow(now, index, &is_busy, rng)
                 && let Some(plan) = self.plan(now, index, flow, backlog, is_overdue)
             {
-                self.polled_at = if index == 0 { now } else { self.polled_at };
+                (self.polled_at, self.planned_at) = (if index == 0 { now } else { self.polled_at }, now);
                 return Some(plan);
             }
             self.classes[index].send_at = now + CATCH_UP;
@@ -213,6 +219,7 @@ impl RateClasses {
         acknowledge: impl FnOnce(&mut B, Vec<Range<u64>>),
     ) {
         let Some(flight) = self.flights.get_mut(&packet) else { return };
+        self.delivered_at = if flight.pieces.is_empty() { self.delivered_at } else { Some(now) };
         acknowledge(backlog, std::mem::take(&mut flight.pieces));
         let flight = self.land(backlog, packet);
         self.is_cut_off = false;
@@ -332,6 +339,12 @@ impl RateClasses {
     }
 
     /// It goes in the highest class that needs no credit.
+    /// It follows the data by a sync of the far end's disk, and a full window waits for it. So any class asks, ever more rarely.
+    fn is_receipt_due(&self, now: Instant) -> bool {
+        let wait = |at| CATCH_UP.max(RECEIPT_BACKOFF * (self.planned_at - at));
+        self.delivered_at.is_some_and(|at| wait(at) < IDLE_INTERVAL && now >= at + wait(at))
+    }
+
     fn plan_visit(&mut self, now: Instant, backlog: &mut impl Backlog) -> Option<Plan> {
         let path = self.visits.poll_path(now, &self.graph)?;
         let index = self.classes.iter().rposition(|class| class.searches_from.is_some())?;

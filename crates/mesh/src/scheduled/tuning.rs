@@ -44,6 +44,8 @@ pub const EARNING: f64 = 1.25;
 pub const CLIMB_CLASSES: usize = 2;
 /// With no data, class 0 sends once the far end has been silent for this long, class 1 after twice as long, and so on.
 pub const IDLE_INTERVAL: Duration = ms(300);
+/// Until then, each question for the receipt of the last data waits so many times as long as the one before.
+pub const RECEIPT_BACKOFF: u32 = 3;
 /// It also sends this often whatever it hears, since relays can keep up a trickle of old answers without the receipt.
 pub const POLL_INTERVAL: Duration = s(1);
 /// While no data is overdue, a packet goes to the far end over the next of its links this often.

@@ -47,10 +47,10 @@ fn hoarded_acknowledgements_do_not_keep_a_dead_receiver_alive() {
 #[test]
 fn both_ends_of_an_idle_stream_keep_seeing_each_other() {
     let mut mesh = Mesh::new(side_by_side(2), Vec::new());
-    for _ in 0..30 {
-        mesh.wait(SECOND);
+    for _ in 0..600 {
+        mesh.wait(SECOND / 20);
         assert!(
-            mesh.mesh_endpoints.iter().all(|mesh_endpoint| mesh_endpoint.survey(mesh.now).silence_s < SILENCE_S / 5.0)
+            mesh.mesh_endpoints.iter().all(|mesh_endpoint| mesh_endpoint.survey(mesh.now).silence_s < SILENCE_S / 2.0)
         );
     }
 }

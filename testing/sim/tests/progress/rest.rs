@@ -86,6 +86,7 @@ impl Plan for XIdle {
     fn stream_of(due: Due) -> usize { usize::from(due.bytes == 77) }
 }
 fn xplay<P: Plan>(gap: f64) {
+    crate::CHEAP_SIGNATURES.call_once(scree_sim::use_cheap_signatures);
     let mut w = scree_faults::Workload::read(std::path::Path::new("/work/h/links/target/scratch/runs/w/corvane")).unwrap();
     w.load.warmup_s = 12.0;
     if gap > 0.0 {
