@@ -11,7 +11,6 @@ use scree_base::{Instant, NodeId};
 use super::MeshEndpoint;
 use crate::erasure::Shard;
 use crate::router::{Feedback, Plan, Verdict};
-use crate::slide::Leeway;
 use crate::wire::{Course, ForwardingGraph, Micros, NextHop};
 
 /// For each link, beyond the round trip of a whole path. It covers a dial, and a wait for a core.
@@ -57,7 +56,7 @@ impl MeshEndpoint {
         let [origin, goal] = self.ends();
         let path = [&[origin], relays, &[goal]].concat();
         // Relays time all their links by the latest packet, so this one says what the last one did.
-        let Leeway { path_rtt: rtt, slack, is_bulk, .. } = self.slide.links.leeway;
+        let (rtt, slack) = (self.slide.links.leeway.path_rtt, self.slide.links.leeway.slack);
         let allowance = Micros::from(LINK_PATIENCE + rtt);
         let next_hops =
             path.iter().tuple_windows().map(|(&from, &to)| NextHop { from, to, allowance, elevation: Micros(0) });
@@ -66,7 +65,7 @@ impl MeshEndpoint {
             rtt: rtt.into(),
             slack: slack.into(),
             margin: allowance,
-            is_bulk,
+            is_bulk: self.slide.is_bulk(),
             next_hops: next_hops.collect(),
         };
         self.checks.under_way.insert(self.serial + 1, path);

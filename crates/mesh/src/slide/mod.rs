@@ -18,7 +18,6 @@ use std::time::Duration;
 
 use custody::{Awaited, Owed};
 use forwarding::Held;
-pub use link::Leeway;
 use link::Subject;
 pub use links::{Links, Rank};
 pub use replay::Seen;
@@ -141,6 +140,11 @@ impl Slide {
             }
         }
         earlier
+    }
+
+    /// From the latest forwarding graph.
+    pub fn is_bulk(&self) -> bool {
+        self.links.leeway.is_bulk
     }
 
     /// In which this node leads. `None` at a follower.
