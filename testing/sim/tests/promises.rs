@@ -39,6 +39,13 @@ fn the_whole_system_survives_chaos_and_lost_disks() {
     });
 }
 
+/// The scheduled mode sends alone, and a window of 16 messages waits for each receipt.
+#[test]
+fn a_small_window_soon_gets_its_receipts_in_the_scheduled_mode() {
+    let trial = aimed_chaos::<Streams>(22);
+    assert!(trial.figures.violations.is_empty() && trial.drain_s < 30.0, "{} s", trial.drain_s);
+}
+
 #[test]
 fn the_whole_system_survives_chaos_with_attacks_that_are_aimed_at_its_layers() {
     (200..212).into_par_iter().for_each(|seed| {

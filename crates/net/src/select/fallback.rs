@@ -237,14 +237,7 @@ impl Fallback {
         let quic_answers_per_s = std::mem::replace(&mut self.answers, Answers::starting(now)).per_s(now);
         let (is_won, is_answered_better, trouble) = Default::default();
         self.toil = Toil::default();
-        self.trial = Some(Trial {
-            ends_at,
-            judged_at: now,
-            is_won,
-            quic_answers_per_s,
-            is_answered_better,
-            trouble,
-        });
+        self.trial = Some(Trial { ends_at, judged_at: now, is_won, quic_answers_per_s, is_answered_better, trouble });
         // It counts as lost until it is won, since it may end unjudged.
         (self.strain, self.tried_at, self.losses) = (0, Some(now), DOUBLINGS_MAX.min(self.losses + 1));
         (self.is_stalled, self.tcp_answers_per_s) = (false, None);

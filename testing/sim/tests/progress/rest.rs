@@ -32,7 +32,10 @@ fn an_idle_stream_takes_under_half_a_gigabyte_a_day_and_still_shows_that_it_runs
     let gb_a_day = (bytes(&simulation) - before) as f64 / 30.0 * 86_400.0 / 1e9;
     assert!(gb_a_day < 0.5 && silence_s < 0.75, "{gb_a_day} GB a day, and {silence_s} s of silence");
     let figures = simulation.run(1.0);
-    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0 && figures.wait_max_ms < 50.0, "{figures:?}");
+    assert!(
+        figures.violations.is_empty() && figures.messages_unsaved == 0 && figures.wait_max_ms < 50.0,
+        "{figures:?}"
+    );
 }
 
 #[test]
@@ -76,30 +79,71 @@ fn idle_further_streams_send_nothing_back_through_a_siege_until_they_are_needed(
     });
     let figures = simulation.run(2.0);
     assert!(before > 0 && after == before, "{before} packets, and then {after}");
-    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0 && figures.wait_max_ms < 1000.0, "{figures:?}");
+    assert!(
+        figures.violations.is_empty() && figures.messages_unsaved == 0 && figures.wait_max_ms < 1000.0,
+        "{figures:?}"
+    );
 }
 
-struct XAlone; impl Plan for XAlone { const STREAMS: &[(&str, NodeId, Lane)] = &[("main", NodeId::SENDER, Lane::Live)]; }
+struct XAlone;
+impl Plan for XAlone {
+    const STREAMS: &[(&str, NodeId, Lane)] = &[("main", NodeId::SENDER, Lane::Live)];
+}
 struct XIdle;
 impl Plan for XIdle {
-    const STREAMS: &[(&str, NodeId, Lane)] = &[("main", NodeId::SENDER, Lane::Live), ("a", NodeId::SENDER, Lane::Live), ("b", NodeId::RECEIVER, Lane::Live), ("c", NodeId::SENDER, Lane::Bulk)];
-    fn stream_of(due: Due) -> usize { usize::from(due.bytes == 77) }
+    const STREAMS: &[(&str, NodeId, Lane)] = &[
+        ("main", NodeId::SENDER, Lane::Live),
+        ("a", NodeId::SENDER, Lane::Live),
+        ("b", NodeId::RECEIVER, Lane::Live),
+        ("c", NodeId::SENDER, Lane::Bulk),
+    ];
+    fn stream_of(due: Due) -> usize {
+        usize::from(due.bytes == 77)
+    }
 }
 fn xplay<P: Plan>(gap: f64) {
     crate::CHEAP_SIGNATURES.call_once(scree_sim::use_cheap_signatures);
-    let mut w = scree_faults::Workload::read(std::path::Path::new("/work/h/links/target/scratch/runs/w/corvane")).unwrap();
+    let mut w =
+        scree_faults::Workload::read(std::path::Path::new("/work/h/links/target/scratch/runs/w/corvane")).unwrap();
     w.load.warmup_s = 12.0;
     if gap > 0.0 {
         w.load.sizes = vec![(77, 1.0)];
-        w.load.rate = (0..(100.0 / gap) as u32).flat_map(|i| [(f64::from(i) * gap, 100.0), (f64::from(i) * gap + 0.05, 0.0)]).collect();
-    } else { w.load.rate = vec![(0.0, 1000.0)]; }
+        w.load.rate = (0..(100.0 / gap) as u32)
+            .flat_map(|i| [(f64::from(i) * gap, 100.0), (f64::from(i) * gap + 0.05, 0.0)])
+            .collect();
+    } else {
+        w.load.rate = vec![(0.0, 1000.0)];
+    }
     let mut s = Simulation::<Streams<P>>::new(w, scree_sim::Options::new(1));
     let end = if gap > 0.0 { 100.0 } else { 75.0 };
-    let [a, b] = [15.0, end].map(|at| { s.run_until(at); (s.nodes().map(|n| s.traffic(n).frames).sum::<u64>(), s.figures().connections) });
+    let [a, b] = [15.0, end].map(|at| {
+        s.run_until(at);
+        (s.nodes().map(|n| s.traffic(n).frames).sum::<u64>(), s.figures().connections)
+    });
     let f = s.figures();
-    println!("XX {} streams gap {gap}: {:.0} frames/s {:.0} conns/s p50 {} p99 {} max {}", P::STREAMS.len(), (b.0 - a.0) as f64 / (end - 15.0), (b.1 - a.1) as f64 / (end - 15.0), f.wait_p50_ms, f.wait_p99_ms, f.wait_max_ms);
+    println!(
+        "XX {} streams gap {gap}: {:.0} frames/s {:.0} conns/s p50 {} p99 {} max {}",
+        P::STREAMS.len(),
+        (b.0 - a.0) as f64 / (end - 15.0),
+        (b.1 - a.1) as f64 / (end - 15.0),
+        f.wait_p50_ms,
+        f.wait_p99_ms,
+        f.wait_max_ms
+    );
 }
-#[test] fn xx_alone() { xplay::<XAlone>(0.0) }
-#[test] fn xx_idle() { xplay::<XIdle>(0.0) }
-#[test] fn xx_cold() { xplay::<XIdle>(11.0) }
-#[test] fn xx_warm() { xplay::<XIdle>(3.0) }
+#[test]
+fn xx_alone() {
+    xplay::<XAlone>(0.0)
+}
+#[test]
+fn xx_idle() {
+    xplay::<XIdle>(0.0)
+}
+#[test]
+fn xx_cold() {
+    xplay::<XIdle>(11.0)
+}
+#[test]
+fn xx_warm() {
+    xplay::<XIdle>(3.0)
+}
