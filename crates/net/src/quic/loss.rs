@@ -14,6 +14,8 @@ const DEAR_RATE_MIN: f64 = 0.003;
 const CHANCE_LOSSES: f64 = 12.0;
 /// A shorter packet gets no check for a loss that is only assumed, since the link may be narrow.
 const ASSUMED_PIECES_MIN: usize = 12;
+/// The usual losses of so many datagrams may come together.
+const CLUSTER_DATAGRAMS: f64 = 600.0;
 const HEAVY_RATE_MIN: f64 = 0.02;
 /// What any datagram costs beyond its bytes, in headers and in work.
 const DATAGRAM_COST_BYTES: f64 = 100.0;
@@ -38,6 +40,11 @@ impl LossRate {
     /// No loss has been seen lately.
     pub fn is_assumed(self) -> bool {
         self.lost < 1.0
+    }
+
+    /// How many losses at once may be chance. A few that are long past must not excuse each overflow of a queue.
+    pub fn cluster(self) -> f64 {
+        self.lost.min(CLUSTER_DATAGRAMS * self.get())
     }
 
     pub fn is_heavy(self) -> bool {
@@ -100,6 +107,12 @@ mod tests {
     use super::*;
 
     const STALL_BYTES: usize = 1 << 20;
+
+    #[test]
+    fn losses_that_are_long_past_excuse_no_further_one() {
+        let [lossy, healed] = [1000.0, 30_000.0].map(|sent| LossRate { sent, lost: 10.0 }.cluster());
+        assert!(lossy >= 6.0 && healed < 1.0, "{lossy}, {healed}");
+    }
 
     #[test]
     fn parity_follows_the_loss() {

@@ -45,9 +45,8 @@ fn the_narrowest_lines_keep_over_a_quarter_in_the_long_run() {
     assert!(figures.saved_mbit_s > 0.25 / 4.0 && figures.longest_gap_s <= GAP_S_MAX, "{figures:?}");
 }
 
-/// Known issue. Their first quarter of a minute goes on handshakes, and on the router's first burst.
+/// Their first seconds go on handshakes, and on the router's first burst.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn the_narrowest_lines_are_used_over_the_real_transports() {
     narrow_lines(0.25, 0.0).assert_holds();
 }
