@@ -103,20 +103,21 @@ impl Driven for Sending {
         while let Some((producer, answer)) = sender.poll_answer() {
             self.switchboard.announce(producer, &answer);
         }
-        self.has_logged_loss = self.has_logged_loss || log_loss(sender);
+        self.has_logged_loss = self.has_logged_loss || log_loss(sender, self.leadership.stream.as_deref());
         self.gauge.handle_fill(now, sender.fill());
     }
 }
 
 /// Says whether there is one. It is logged a round trip before the anchors forget it, so no crash can hide it.
-fn log_loss(sender: &Sender) -> bool {
+fn log_loss(sender: &Sender, stream: Option<&str>) -> bool {
     if !sender.has_given_up_messages() {
         return false;
     }
-    let report = sender.report();
+    let (report, option) = (sender.report(), stream.map(|name| format!(" --stream {name}")).unwrap_or_default());
     for span in report.rolled_back.iter() {
         tracing::warn!(
             reason = "rolled_back",
+            stream,
             "Neither data folder has positions {span} any more, and they will go to other messages. \
              What they held may have been saved and read. Producers must resend what was only accepted there."
         );
@@ -124,8 +125,9 @@ fn log_loss(sender: &Sender) -> bool {
     for span in report.unsaved_lost.iter() {
         tracing::warn!(
             reason = "unsaved_lost",
+            stream,
             "Positions {span} were written here and never saved, and have been given up. \
-             Producers must resend what was accepted there, unless `scree salvage` finds it."
+             Producers must resend what was accepted there, unless `scree salvage{option}` finds it."
         );
     }
     true
