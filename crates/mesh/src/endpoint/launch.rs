@@ -37,7 +37,7 @@ impl MeshEndpoint {
     pub(super) fn send_on_router(&mut self, now: Instant) {
         self.router.handle_passed(std::mem::take(&mut self.slide.signed_bytes));
         self.slide.repeated_bytes_max = self.router.handle_repeats(std::mem::take(&mut self.slide.repeated_bytes));
-        self.ways_back.take().for_each(|relays| self.router.handle_way_back(now, &relays));
+        self.ways_back.take(now).for_each(|relays| self.router.handle_way_back(now, &relays));
         let plans = self.router.poll_plans(now, &mut self.outbox, self.serial + 1);
         self.launch(now, plans);
         self.gauge_line(now, None);

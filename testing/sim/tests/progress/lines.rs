@@ -51,9 +51,7 @@ fn the_narrowest_lines_are_used_over_the_real_transports() {
     narrow_lines(0.25, 0.0).assert_holds();
 }
 
-/// Known issue. Under jitter the fast router gets only about a third, and flooding has yet to set it a bar.
 #[test]
-#[should_panic(expected = "no long gap, and only a share of")]
 fn links_with_jitter_and_loss_are_used_over_the_real_transports() {
     let shape = Shape { delay_ms: 5.0, jitter_ms: 30.0, loss: 0.01, mbit_s: Some(25.0) };
     let mut case = Case::new(25.0, 40.0).unshaped_chain(4).share_from(20.0);

@@ -78,6 +78,7 @@ fn idle_further_streams_send_nothing_back_through_a_siege_until_they_are_needed(
         traffic.data + traffic.probes + traffic.floods + traffic.trials
     });
     let figures = simulation.run(2.0);
+    println!("the first message waited for {} ms", figures.wait_max_ms);
     assert!(before > 0 && after == before, "{before} packets, and then {after}");
     assert!(
         figures.violations.is_empty() && figures.messages_unsaved == 0 && figures.wait_max_ms < 1000.0,
