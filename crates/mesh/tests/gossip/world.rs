@@ -154,7 +154,7 @@ impl World {
     }
 
     /// As if it had been given a charter with that serial, and no log.
-    pub fn restart_with_serial(&mut self, node: NodeId, serial: u64) {
+    pub fn restart_with_serial(&mut self, node: NodeId, serial: u32) {
         self.restart_on_empty_disk(node);
         let mut charter = Charter::clone(&self.installed[node.index()]);
         charter.edition.serial = serial;
