@@ -86,6 +86,18 @@ fn a_line_is_shared_with_tcp() {
 }
 
 #[test]
+fn a_line_that_was_once_lossy_is_shared_with_tcp() {
+    let mut rig = Rig::new(Line { mbit_s: 10.0, delay_ms: 20, loss: 0.01, ..WIDE });
+    rig.run(3000, 80);
+    rig.line.loss = 0.0;
+    rig.run(60_000, 80);
+    rig.rival = Some(Cubic::new());
+    let ours = rig.run(60_000, 80).frame_bytes;
+    let share = ours as f64 / (ours + rig.rival.unwrap().delivered_bytes) as f64;
+    assert!(share < 0.6, "{share:.2}");
+}
+
+#[test]
 fn a_link_says_that_it_is_busy_only_while_it_is_held_up_and_hears_its_far_end() {
     let mut rig = Rig::new(WIDE);
     let is_busy = [(1000.0, 0.0), (1.0, 0.05), (1.0, 1.0)].map(|(mbit_s, loss)| {
