@@ -6,7 +6,21 @@ small packets, needless repeats and the scheduled mode's turns. The router is no
 Real figures are percent of the link from 30 to 90 s, on four relays in a row (three at 200 ms), offered a quarter more than they carry. The links are emulated behind a TUN device.
 The three cores were shared with builds, so the wide cases vary by 20 points and more. Runs in which the emulator itself was late are marked.
 
-TABLE
+| Links (Mbit/s) | Target | Before | After | Later runs |
+|---|---|---|---|---|
+| Lines of 0.25 | 33 | 21 | 37, 40, 42 | 28 |
+| Lines of 0.5 | 50 | 23 | **43, 45, 47** | 45 |
+| Lines of 1, 5% loss | 50 | 21 | **41, 43, 44** | 49 |
+| 25, jitter 30 ms, 1% loss | 60 | 48 | **53** (late) | 27 (late) |
+| One LTE-like link of 10 | 70 | 64 | 74 | 71 (late) |
+| One satellite link of 10 | 70 | 53 | 79 | 61 (late) |
+| 8, jitter 200 ms | 40 | 25 | 48 | 39 |
+| 4, reordering by 50 ms | 40 | 21 | 53 | 56 |
+| Clean lines of 10 | 75 | 73 | 77 | |
+| What a CUBIC flow gets beside it | 30 | 26 | **28** | |
+
+Each figure is one run. *After* had a patience of 12 times the step between answers, and the later runs 6, with a window that keeps its gain in a start. What landed has 8, and **was not run on real processes.**
+Simulated, it gets 44% of lines of 0.25 and 61% under jitter with loss, in the two tests that used to fail. *After* also had the newer router.
 
 ## Where it went
 
@@ -33,7 +47,7 @@ Simulated on two seeds unless they are called real. Seeds differ by up to 10 poi
 | Old losses excuse no overflow | A modelled CUBIC flow: 50% to 66% |
 
 **Fairness.** A link that had once seen six losses could save up six at each overflow, for as long as it remembered them, since the bound was a count and not a rate.
-A real trace showed it at 0.03% of usual loss. The bound now follows the rate. The modelled line never showed the fault, so only the bound has a test.
+A real trace showed it at 0.03% of usual loss. The bound now follows the rate. The modelled line never showed the fault: `a_line_that_was_once_lossy_is_shared_with_tcp` passes with the old bound too. Real runs on starved cores still left the flow 12 to 16%.
 
 **The trial of TCP** was judged by the bytes written. A new connection is given the last one's whole queue, so with deeper queues TCP won trials that it had lost. It now counts what is acknowledged.
 
@@ -41,6 +55,8 @@ A real trace showed it at 0.03% of usual loss. The bound now follows the rate. T
 
 - **Patience wherever a backlog stands.** In a flapping siege of 60 relays it took the stream from 62% to 21%, and to 36% without the links' longer allowances. So it now ends at 5% loss, unless the mesh has only one path.
 - **A smaller gain on the window whenever a backlog stands.** A start with a backlog reached 10,000 messages a second where it had reached 64,000. The gain now falls only as far as patience makes up the RTT.
+- **Patience beside a backfill.** Live messages behind a link that narrows waited over 5 s on 19 of 24 seeds, against 3. By reading, they pass bulk only at the origin, so there is now none while bulk waits.
+- **One ping a round for a lone neighbour, even in a stall.** A batch that crosses in floods alone then missed its time. By reading, each flood waits for a ping.
 - **Patience of twice the queue.** It feeds itself up to its bound: 1.6 s in flight on clean links, against 0.7 by the steps between answers, for 5 points.
 - **Counting an overtaken packet as lost.** By reading, its report then blames nobody. It counts as late.
 - **No parity behind a backlog.** It gave 10 points under jitter with 1% loss, and cost 10 at 5%.
@@ -52,6 +68,8 @@ A real trace showed it at 0.03% of usual loss. The bound now follows the rate. T
 
 On a line whose queue holds four datagrams, a link takes the bursts of the node's other connection for jitter, and the overflows for its usual loss. Clean links of 1 Mbit/s then spend 11 to 20% on parity and 6 to 10% on resends.
 One window for each line would mend that, and no rule of one link did.
+
+Nobody has attacked the patience with gangs made for it. Beside `drip`, the longest gap rose from under 1 s to 3 or 4, before losses ended the patience.
 
 Relays do not report their own send queues, so `delays` and `drain` still infer them. Relays of 0.4.0 could not, so that inference would have had to stay.
 
