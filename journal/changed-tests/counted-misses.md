@@ -34,6 +34,17 @@ and none is looser about a lost, repeated or wrong message.
 - The pause, the backfill, the search and the hoarders trade a few fixed seeds for a rate. They catch a worse router more surely, and one bad seed less so. Only the pause has an expected failure for its misses.
 - The throttles' test was an expected failure, so its count is a gain. Only its demand of a third, on seed 1, may now miss.
 
+## Two more, found with the new router
+
+Their rates are those of 9f580d6a, the last commit with the old router. The workloads and the limits for a run are as they were.
+
+| test | a miss | rate | may miss | fails 9 times in 10 at | on every seed |
+|---|---|---|---|---|---|
+| `a_dropper_of_one_in_2000_is_named_inside_the_whole_attack` | The dropper is not the first to be named | 2 of 18, and 1 of 15 in the build before | 3 of 8 | 66% | No violation |
+| `a_stream_keeps_up_although_its_nodes_hardly_ever_run` | 1,000 are unsaved while only relays stop | 3 of 100 | 3 of 24 | 26% | **No bound:** seed 63 leaves 7,939. Where the ends stop too none of 100 missed, so that keeps its three seeds |
+
+The old router failed the first on its seed 3. That count is coarse, since each run costs half a CPU-minute. Neither has been tried with a defence taken out.
+
 ## With the defence taken out
 
 | test | taken out | misses |

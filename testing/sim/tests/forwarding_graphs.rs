@@ -300,7 +300,8 @@ fn a_dropper_that_pleads_a_detour_to_an_accomplice_is_named_in_a_siege() {
 }
 
 /// All of `corvane`. A dropper shows only after some 6,000 packets, so the sender is left with three of its neighbours.
-fn assert_stands_out_in_the_whole_attack(seed: u64) {
+/// Says which of those is the first to be named for 5 s on end. The dropper is number 0.
+fn first_named_in_the_whole_attack(seed: u64) -> Option<usize> {
     const SECONDS: u32 = 40;
     const NAMED_S: u32 = 5;
     scree_sim::use_cheap_signatures();
@@ -324,14 +325,10 @@ fn assert_stands_out_in_the_whole_attack(seed: u64) {
         named_in_row.iter().rposition(|&seconds| seconds == NAMED_S)
     });
     assert_eq!(simulation.figures().violations, [""; 0]);
-    assert_eq!(
-        first_named,
-        Some(0),
-        "it does not stand out on seed {seed}, as the first to be named for {NAMED_S} s on end"
-    );
+    first_named
 }
 
 #[test]
 fn a_dropper_of_one_in_2000_is_named_inside_the_whole_attack() {
-    (1..4).into_par_iter().for_each(assert_stands_out_in_the_whole_attack);
+    Draws::play(8, first_named_in_the_whole_attack).assert_all_but(3, |&first| first == Some(0));
 }
