@@ -48,6 +48,22 @@ In a like mesh with random links, a neighbour of the sender had lost 1,602 of 2,
 most pass for one accident, and its light share passes short runs. The router does this without the links' patience too (p99 1.4 to 9.7 s, against 4.7 to 11.3 with it). `throttle` and `drip` took the p50 from 115 and 84 to 439 and 251.
 Over 300 s that stream fell up to 15 s behind and caught up again, and an overloaded one got over 80% of the path. So promise 4 held.
 
+## After the router's mends
+
+Lateness now counts as a betrayal, and a loss that an accident could explain no longer counts in the accused's favour. The router was mended against these very runs, so they are no test of unseen cases.
+
+| Reply | Before | After |
+|---|---|---|
+| Small mesh, `turncoat`, p50 | 5,034 to 10,469 | 242 to 307 |
+| Small mesh, `dawdle`, p50 | 1,975 to 2,275 | 96 to 443 |
+| `dawdle`, 230 ms | 2,607 / 3,607 | 53 / 141 |
+| `tardy+turncoat` | 1,573 / 2,001 | 79 / 602 |
+| `lull+nursery+churn+falter` | 124 / 1,504 | 101 / 841 |
+| `lull+leak+perjure` | 621 / 1,304 | 53 / 543 |
+
+Further replies on `field` had these p99s: `lull+tardy+leak` 741, `warp+dawdle` 412, `dawdle+slander+ghost` 282, and at most 240 for `lull+leak+churn+falter`, `jam`, `hoard`, `choke`, `slander+ghost` and `turncoat`.
+**So the best reply that is left is to serve first and strike later.** On one drawn mesh `turncoat` still gets 429, against the earlier router's 149. The mended router was not run on real processes here.
+
 ## Elsewhere
 
 - **Meshes drawn from a wide space,** under their own attacks: 24 draws of 12 to 45 s, on one of those three builds each. Most were level. The new router was twice as bad or worse in one p99 (185 against 63) and in two rates (245 against 631 and 288 against 1,369 a second),

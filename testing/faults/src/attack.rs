@@ -224,8 +224,8 @@ pub enum Attack {
     /// Reports each loss as if an honest next hop had mangled its answer, if it can one on a detour. The kinds joined to
     /// it decide which packets.
     Perjure,
-    /// Serves everything for the first five seconds, so that the sender comes to rely on the gang. The kinds joined after
-    /// it decide the rest.
+    /// Fails nothing for the first five seconds, so that the sender comes to rely on the gang. The kinds joined after it
+    /// decide the rest.
     Lull,
     /// Fails packets only on the endpoints' own links, where losses pass for a stall of that endpoint. The kinds joined
     /// after it decide which packets.
