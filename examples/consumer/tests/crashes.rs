@@ -173,9 +173,9 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
         let (config, (ready, is_ready)) = (Config::load(&scree_node::config_path(dir, node)).unwrap(), mpsc::channel());
         let thread = std::thread::spawn(move || {
             let identity = config.identity()?;
-            let (mut wire, folders) = (Tcp::new(config.listen()?, &identity)?, scree_endpoint::lock_folders(&config)?);
+            let folders = scree_endpoint::Folders::lock(&config, scree_endpoint::lock_folders)?;
+            let mut wire = Tcp::new(config.listen()?, &identity)?;
             let courier = Courier::beside(&mut wire, config.listen, Direct)?;
-            let folders = (folders, std::sync::Arc::new(scree_endpoint::lock_folders) as _);
             scree_endpoint::run_endpoint(&config, identity, wire, courier, folders, || ready.send(()).unwrap())
         });
         is_ready.recv().unwrap_or_else(|_| thread.join().unwrap().unwrap());

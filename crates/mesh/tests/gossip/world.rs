@@ -154,10 +154,10 @@ impl World {
     }
 
     /// As if it had been given a charter with that serial, and no log.
-    pub fn restart_with_serial(&mut self, node: NodeId, serial: u32) {
+    pub fn restart_with_serial(&mut self, node: NodeId, serial: u64) {
         self.restart_on_empty_disk(node);
-        let mut charter = Charter::clone(&self.installed[node.index()]);
-        charter.edition.serial = serial;
+        let fork = authority(&self.topology, &vec![0; self.topology.node_count()], serial);
+        let charter = fork.charter(node).verify(&root().public().signing).unwrap();
         self.nodes[node.index()] = Gossip::new(self.now, &charter, Vec::new(), ChangeLog::default());
     }
 
