@@ -35,11 +35,13 @@ once and never again. Two streams also had a librdkafka producer and a consumer 
 The record had to show each message once and in order, at the position that its producer was told, and every accepted one without a resend. No status could be 0 while a member was down, cut off from its group or
 without a stream. After a 0, each member had to report all that was saved before. After a drain's 0, the stream had to end at the position that it named, across a failover.
 
-RESULTS
+Four storms of two to four minutes ran to their end, three of them with the follower's fix, and **none broke a check**. They had 373,000 messages, of which 20,000 were sent only once, 122 passing faults, 35 losses of disks,
+7 replaced members, 6 excuses, 11 drains and 46 statuses during a fault. After all of a receiving site's disks had gone, named readers and a Kafka group were refused, as designed. The readers were reset, and the group's record ends there.
+Six earlier storms gave no whole verdict: one showed the follower's answer, two ended at the slow bulk, and three at faults of the script.
 
 **Client threads.** Forty producers sent 4 million lines to six readers, while each end was killed once. All eight of the sender's threads had work. Every position and every reader's copy was right.
 
-**Signposts.** SIGNPOSTS
+**Signposts.** Most tests write too little to leave one. So the log's tests, the trial's seeds and recovery stories, and its groups' storage tests ran once with a signpost at every commit, and only 200 kept. None failed.
 
 **By reading only,** nothing was found in the overlapping questions, the refused counts, the rights between streams, or the start that a fork holds. kafkajs's probe assumes that sleeps grow by 1.6 or more, so a producer with a
 `multiplier` near 1 can end it early. A drain fails at once, and safely, if it meets a member that is still opening a stream.
