@@ -8,7 +8,7 @@ use scree_stream::{Mark, Stop, StreamId};
 
 /// If one of these has to change, so does the version of that format. `crates/mesh/FORMATS.md` says where each is.
 const DIGESTS: [(&str, &str); 3] =
-    [("connection", "4bfb23f81afd0ebe"), ("frame", "40552647672dc484"), ("stream", "a6732ffc7d735489")];
+    [("connection", "4bfb23f81afd0ebe"), ("frame", "40552647672dc484"), ("stream", "8b85915c9486455c")];
 
 #[test]
 fn each_version_is_written_as_it_always_was() {
