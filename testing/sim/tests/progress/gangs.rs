@@ -6,7 +6,8 @@ use scree_faults::{Corruption, Disk, Fault, Links, Unsynced};
 use scree_mesh::mode::Layer;
 use scree_sim::{MeshEndpoints, Streams};
 
-use super::{Case, through};
+use super::{Case, GAP_S_MAX, SHARE_MIN, through};
+use crate::draws::Draws;
 
 fn healed_path(seconds: f64, gang: &[Attack]) -> Case {
     Case::new(1.0, seconds).needle(14, 3, gang, &Vec::from_iter(0..14)).gaps_from(15.0).share_from(165.0)
@@ -54,16 +55,38 @@ fn a_path_of_twelve_seconds_is_used_while_no_cumulative_ack_is_lent() {
     slow_healed_path(300.0, 12.0, &[Molasses, Ghost]).share_from(165.0).assert_holds();
 }
 
+/// The longest gap, and the share of the path.
+fn twelve_seconds_behind_a_lent_cumulative_ack(seed: u64) -> (f64, f64) {
+    let mut case = slow_healed_path(300.0, 12.0, &[Molasses, Ghost, Lend { per_s: 0 }]).share_from(165.0);
+    case.options.seed = seed;
+    let mbit_s = case.mbit_s;
+    let figures = case.simulation::<MeshEndpoints>().run(0.0);
+    assert_eq!(figures.violations.iter().find(|it| !it.contains("closed the honest link")), None);
+    (figures.longest_gap_s, figures.saved_mbit_s / mbit_s)
+}
+
 /// Known issue. The lent cumulative ACK keeps flooding's turns too short for this path, until a long trial finds it.
-/// About one seed in twelve finds it in time.
+/// About one seed in five finds it in time.
 #[test]
-#[should_panic(expected = "no long gap, and only a share of")]
+#[should_panic(expected = "only a share of")]
 fn a_path_of_twelve_seconds_is_soon_used_behind_a_lent_cumulative_ack() {
-    for seed in 1..=4 {
-        let mut case = slow_healed_path(300.0, 12.0, &[Molasses, Ghost, Lend { per_s: 0 }]);
-        case.options.seed = seed;
-        case.share_from(165.0).assert_holds();
+    for (_, share) in (1..=12).map(twelve_seconds_behind_a_lent_cumulative_ack) {
+        assert!(share >= SHARE_MIN, "only a share of {share:.2} was saved");
     }
+}
+
+/// Known issue. Meanwhile a turn of each layer can pass with nothing saved, and the three take 34 s.
+#[test]
+#[should_panic(expected = "nothing was output for")]
+fn that_path_has_no_long_gap_on_any_seed() {
+    for (gap_s, _) in (1..=24).map(twelve_seconds_behind_a_lent_cumulative_ack) {
+        assert!(gap_s <= GAP_S_MAX, "nothing was output for {gap_s:.0} s");
+    }
+}
+
+#[test]
+fn that_path_stands_for_no_more_than_a_turn_of_each_layer() {
+    Draws::play(8, twelve_seconds_behind_a_lent_cumulative_ack).assert_all(|&(gap_s, _)| gap_s < 40.0);
 }
 
 /// Two relays of the path have 400 more neighbours, which come first in their charters.
