@@ -1,5 +1,7 @@
 # Toward a thousand machines
 
+[The latest runs](#on-500-machines) had up to 200,000 relays. The earlier ones come first.
+
 **In short.** The aim was 20,000 relays on 100 machines of one core, at the full rate with a p99 within 150 ms, and then ten times that. **It was missed, so 1,000 machines were not run.**
 The relays that flood their neighbours take over half of each core before any message is sent, and the stream then gets half of its rate. Without them the full rate holds, with a p99 of 224 ms.
 Cutting off a fifth of the machines costs under a second. Losing the 42 that carry the stream leaves just over a quarter of the rate. No run lost, repeated or reordered a message.
@@ -188,3 +190,52 @@ Find why 58 machines carry only a quarter of the stream under attack: without CP
 
 [A hundred machines](hundred-machines.md) hold the full rate in some runs, with a p99 of over a second. Do 200,000 relays on 1,000 start, find paths and keep every promise, and at what rate?
 Each host then carries a tenth as much of the stream, but the sender's map is ten times as large, and most links have never been dialled. Which of those decides, and where does the time go? No smaller set can hold that many relays.
+
+## On 500 machines
+
+**No more than 500 machines were to be had, so 1,000 have still not run.** With 200 relays on each, as the job is drawn, they hold the full rate with a p99 of 574 ms. With twice as many on each, which makes 200,000,
+they hold it only without flooders. All 1,600,000 messages of each run were checked, and no promise was broken.
+
+This is 13943aa1 without link-time optimisation, which has [the new router](runs-and-shadows.md) but not its later mends. Each row is one run of 40 s by `bench/machines.py play --greet`, in this order.
+There were 497 relay hosts of one core, and 8 cores each for the sender, the receiver and the load.
+
+| run | relays, seed | flooders | stolen from the sender, cores | saved a second | median, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | 99,400, 830501 | yes | 2.6 | 40,285 | 150 | 574 |
+| 2 | 200,291, 830502 | yes | 4.5 | 7,766 | 19,448 | 33,489 |
+| 3 | the same, with the sender on another machine | yes | 0.4 | 14,908 | 15,376 | 28,656 |
+| 4 | the same | no | 0.2 | 39,991 | 50 | 246 |
+
+In run 2 the sender's mesh thread was never idle, and lost 71% of its time to other tenants. So its machine was replaced, and a run without flooders that had just begun on it was stopped before its load.
+
+### Where the time goes
+
+**The limit is about 16 ms, or 40 s for the whole load.** That is a round trip over six links, at the 2 to 3 ms that one takes between two of these machines, and two syncs. Run 1 waits 9 times that at the median, and run 4 three times.
+
+| seconds until half, 90% and all had finished | run 1 | run 3 | run 4 |
+|---|---|---|---|
+| the hosts' relays listen | 16, 21, 31 | 33, 41, 59 | 30, 38, 51 |
+| their links are up | 20, 23, 33 | 39, 46, 100 | 35, 42, 91 |
+| the sender, which is one machine, is up | 41 | 73 | 64 |
+| the messages are saved, from the start of the load | 21, 36, 40 | 42, 49, 50 | 21, 37, 40 |
+
+| hosts that carry the stream: the median and the 90th percentile, in % of their time | run 1 | run 3 | run 4 |
+|---|---|---|---|
+| computing | 15, 18 | 28, 33 | 4.5, 7 |
+| sending: the kernel | 17, 20 | 24, 28 | 9.4, 13 |
+| sending: the machines' tunnel | 7.7, 9.4 | 12, 13 | 2.7, 4.5 |
+| on disk | 0, 0 | 0, 0 | 0, 0 |
+| stolen | 1.3, 6.8 | 3.5, 18 | 0.6, 9.4 |
+| idle | 58, 67 | 31, 43 | 82, 87 |
+| beside those: somebody waits for the core | 29, 40 | 58, 77 | 10, 16 |
+| the flooders' own processes | 11, 17 | 23, 29 | 0, 1.6 |
+| the number of such hosts | 93 | 71 | 69 |
+| the sender's mesh thread is idle | 20 | 61 | 49 |
+
+**Why the last are last.** Of the 49 least idle hosts in run 1, 35 had their time stolen, 5 had a slower processor, 5 had more flooders and 4 more work. In run 3 those were 25, 6, 11 and 7.
+
+**What stands in the way** is the wait for a relay's core, and not the size of the mesh. Runs 3 and 4 differ only in the flooders, which raise a host's wake-ups from 330 a second to 2,800, and a relay's wait for its core from 0.11 ms
+to 0.83 for each. The sender then idles while it waits for answers, [as on 100 machines](hundred-machines.md). Once the attack ended, run 3 carried up to 132,000 a second and run 2 up to 237,000, so the endpoints' machines are not the limit.
+A corrupt relay that shares its core with honest ones can always burn it, so the remedy that is left is a cheaper hop, or a share of the core for each relay.
+
+In runs 2 and 3 the slowest producer still fell further behind than the median, although this build lets long requests into a full window. That was not traced.
