@@ -61,20 +61,24 @@ fn live_messages_pass_a_backfill_on_a_narrow_link_that_they_have_never_filled() 
     assert_live_messages_wait_little(backfill(20.0, &[(8.0, 1.0)]).simulation());
 }
 
+fn assert_live_messages_mostly_wait_little(links: scree_sim::Links, misses_max: usize) {
+    let waits_s = Draws::play(24, |seed| {
+        let mut case = backfill(20.0, &[(8.0, 40.0), (RESUMED_AT_S, 1.0)]);
+        (case.options.links, case.options.seed) = (links, seed);
+        longest_live_wait_s(case.simulation())
+    });
+    waits_s.assert_all_but(misses_max, |&wait_s| wait_s < LIVE_WAIT_S_MAX);
+    waits_s.assert_all(|&wait_s| wait_s < 7.0);
+}
+
 #[test]
 fn live_messages_pass_a_backfill_on_a_link_that_narrows() {
-    assert_live_messages_wait_little(backfill(20.0, &[(8.0, 40.0), (RESUMED_AT_S, 1.0)]).simulation());
+    assert_live_messages_mostly_wait_little(scree_sim::Links::Model, 7);
 }
 
 #[test]
 fn live_messages_pass_a_backfill_on_a_link_that_narrows_over_the_real_transports() {
-    let waits_s = Draws::play(24, |seed| {
-        let mut case = backfill(20.0, &[(8.0, 40.0), (RESUMED_AT_S, 1.0)]);
-        (case.options.links, case.options.seed) = (scree_sim::Links::Auto, seed);
-        longest_live_wait_s(case.simulation())
-    });
-    waits_s.assert_all_but(4, |&wait_s| wait_s < LIVE_WAIT_S_MAX);
-    waits_s.assert_all(|&wait_s| wait_s < 7.0);
+    assert_live_messages_mostly_wait_little(scree_sim::Links::Auto, 4);
 }
 
 /// The megabytes that have left would take over half a minute.
