@@ -65,7 +65,6 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
 | path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | `among_scapegoats_on_every_seed` | partly mended |
 | path | [a new path takes 2 s to find soon after relays were starved](outage-passes-for-starvation.md#still-open); **new with a fix** | `a_sudden_lone_path_is_found_within_a_second...` | mended from 25 s; a shorter wait starves them again |
-| path | [the rate dips among throttles](throttles-keep-drawing-data.md), **for longer than before the fixes of the search** | `it_is_kept_busy_on_every_seed` | neither a larger search nor one without the brake helps |
 | path | [narrowed paths are overfilled](narrowed-paths-are-overfilled.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | three rules eased it, and none ended it |
 
 **Suspected or seen once, and without a test:**
@@ -421,7 +420,7 @@ A bug is fixed unless it is [listed above](#open).
 - [The status was good at a sender that could not be backfilled](status-is-ok-at-a-sender-that-cannot-be-backfilled.md)
 - [The status was good before a cut was reported](status-is-ok-before-a-cut-is-reported.md)
 - [The status was good while the followers could not reach each other](status-is-ok-while-followers-cannot-reach-each-other.md)
-- [Relays that pass a trickle kept drawing the data (partly open)](throttles-keep-drawing-data.md)
+- [Relays that pass a trickle kept drawing the data](throttles-keep-drawing-data.md)
 - [An intact last copy from 5d7c667 was called lost](unproven-last-copy-is-called-lost.md)
 - [A displaced pipeline went on beside its standby](displaced-pipeline-goes-on-beside-its-standby.md)
 - [A sender demands bookmarks needlessly after its first session (open)](first-session-demands-bookmarks-needlessly.md)

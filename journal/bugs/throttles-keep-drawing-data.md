@@ -28,3 +28,5 @@ as delivery and shrinks the search. But a search that shrinks only at four times
 | without the brake | 11 |
 | with the larger search | 10 |
 | both | 13 |
+
+With [the new router](../runs-and-shadows.md) the rate dips on none of 48 seeds, and [the test demands more](../changed-tests/counted-misses.md#two-counts-are-tightened).

@@ -46,6 +46,11 @@ Their rates are those of 9f580d6a, the last commit with the old router. The work
 
 The old router failed the first on its seed 3. That count is coarse, since each run costs half a CPU-minute. None has been tried with a defence taken out.
 
+## Two counts are tightened
+
+Among throttles the new router dips on none of seeds 1 to 48. So 3 of 24 may, which implies the second count, and `it_is_kept_busy_on_every_seed` is deleted.
+After a long pause it is slow on 3 of 40, so 7 may be.
+
 ## Regressions
 
 `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_cumulative_ack` was expected to miss its share, and had to keep its gaps within 30 s on the seed that missed. The same case as a workload folder, on seeds 1 to 48:

@@ -25,16 +25,8 @@ fn sinkholes_that_open_during_the_first_dials_hold_the_stream_up_only_briefly() 
 #[test]
 fn the_path_is_found_among_throttles_and_then_often_kept_busy() {
     let draws = Draws::play(24, saved_among_throttles);
-    draws.assert_all_but(16, is_busy_at_the_end);
-    draws.assert_all_but(3, |saved| saved[9..].iter().sum::<f64>() > RATE);
+    draws.assert_all_but(3, is_busy_at_the_end);
     draws.assert_all(|saved| saved.iter().sum::<f64>() > RATE);
-}
-
-/// Known issue: the stream can settle on a path with a sleeper, and dips when that wakes.
-#[test]
-#[should_panic(expected = "the rate dips")]
-fn it_is_kept_busy_on_every_seed() {
-    (1..=24).map(saved_among_throttles).for_each(|it| assert!(is_busy_at_the_end(&it), "the rate dips: {it:?}"));
 }
 
 /// In each second.

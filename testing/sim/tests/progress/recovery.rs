@@ -236,7 +236,7 @@ fn so_it_does_after_a_pause_of_half_a_minute() {
 #[test]
 fn so_it_mostly_does_after_a_long_pause() {
     let draws = Draws::play(40, |seed| saved_after_a_pause(seed, 60));
-    draws.assert_all_but(19, |&[first, _]| first > RESUMED_MESSAGES);
+    draws.assert_all_but(7, |&[first, _]| first > RESUMED_MESSAGES);
     draws.assert_all(|&[_, first_five]| first_five > 13_500);
 }
 
@@ -244,7 +244,8 @@ fn so_it_mostly_does_after_a_long_pause() {
 #[test]
 #[should_panic(expected = "it is slow to resume")]
 fn so_it_does_after_a_long_pause_on_every_seed() {
-    (1..=40).for_each(|seed| assert!(saved_after_a_pause(seed, 60)[0] > RESUMED_MESSAGES, "it is slow to resume"));
+    let is_quick = |seed| saved_after_a_pause(seed, 60)[0] > RESUMED_MESSAGES;
+    assert!((1..=40).into_par_iter().all(is_quick), "it is slow to resume");
 }
 
 /// In the first second, and in the first five.
