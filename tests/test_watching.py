@@ -186,6 +186,6 @@ def test_grpc_health_is_not_left_standing_by_the_thread_that_watches(mesh, stack
     eventually(lambda: health.Check(request).status == answer.SERVING)
     changes = (change.status for change in health.Watch(request, timeout=60))
     assert next(changes) == answer.SERVING
-    with tampering(stack, "all:delay_enter=100s", "-p", ",".join(threads(mesh.pid("sender"), "operators"))):
+    with tampering(stack, "all:delay_enter=100s", "-p", ",".join(threads(mesh.pid("sender"), "watch"))):
         assert next(changes) == health.Check(request).status == answer.NOT_SERVING
     assert next(changes) == answer.SERVING
