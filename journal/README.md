@@ -87,6 +87,8 @@ What those need to know:
 - [Each sealed file has parity](local-parity.md). Rot is repaired without the other end.
 - [What a folder cannot prove is refused](unproven-files.md). One state in place of two opposite guesses.
 - [The limits hold on a slow stream](slow-stream-retention.md). The open file and the ring are pruned too.
+- [The last nine losses, wrong answers and holes](the-last-nine.md). What an endpoint could know of each, and what it cannot.
+- [Streams in groups, and a site without `main`](streams-in-groups.md). Each stream elects freely, and `main`'s leader claims the others.
 
 ## Routing
 
@@ -100,6 +102,8 @@ What those need to know:
 - [When the sender's line is narrow](narrow-sender-line.md). Waits that were the clients', queues that were sent twice, and a backlog on several lanes.
 - [One interface for the layers](arbiter.md). The arbiter, and why the router keeps its own trials.
 - [Telling a full line from busy cores](line-gauge.md). Gauges that collapsed, and one that cuts from the peak.
+- [Runs weighed together, and scouts that shadow lanes](runs-and-shadows.md). The router that trusts only delivered load, step by step.
+- [Floods and beacons in spare time](spare-time.md). Also stalls of an end, what idle relays cost, and the injector's lag.
 
 ### The earlier router
 
@@ -165,6 +169,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 
 ## Speed and scale
 
+- [Where the time goes](where-the-time-goes.md). Each stage of a message's wait, beside the hardware's limit.
+- [What that table changed at the endpoints](clients-and-failovers.md). More threads for clients, a shorter failover, and a window that is fair to long requests.
 - [The threads of an endpoint](endpoint-threads.md). The state machine has no thread of its own.
 - [Where the wait goes, beyond the links](fixed-costs.md). Mostly disks and threads, and hardly signatures.
 - [Halving the mesh thread, and 400,000 a second](mesh-thread.md). The connections cost more than planning did.
@@ -186,6 +192,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [What operators type and save](operators-input.md). One reader for files, strict addresses, and a check that follows the start.
 - [Watching without slowing the stream](watching.md). One sample a second, and a limit on requests.
 - [A good status needs fresh evidence](fresh-status.md). Every holder of a copy answers the question itself.
+- [Whom to call](whom-to-call.md). How the status finds dark and lossy providers without blaming busy cores.
+- [A rehearsal for buyers](rehearsal.md), and a trial of the package.
 - [A manual that can be read](manual.md). What stayed, where the rest went, and what a new user met.
 - [The Python client](python-client.md). Pure Python, and no producer's name twice.
 - [Clients on ordinary networks](clients-and-proxies.md). Only a refusal ends a client; forks, names and Windows text.
@@ -245,7 +253,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Commands beside bulk](paced-bulk.md). Parts, a window of one round trip, and when held bulk counts as a backlog.
 - [Several streams](several-streams.md). Roles apart from sites, the carrier, and the daemon that hosts them.
 - [Proved relays](proved-relays.md). A router that prices relays by delivered load: far better against three gangs, worse against two, and not merged.
-- [Trust and scouts](trust-and-scouts.md). A router that trusts only delivered load: several times better against most gangs, worse against two, and not merged.
+- [Trust and scouts](trust-and-scouts.md). A router that trusts only delivered load: several times better against most gangs, worse against two. [Runs and shadows](runs-and-shadows.md) overtook it.
 - [Quiet datagrams](quiet-datagrams.md) and [cut-through](cut-through.md). What a relay wakes for, and passing on half a shard before the rest has come.
 - [Kinds of relay](kinds-of-relay.md). A router that infers under what load each relay breaks. It lost to a simpler one, and was not merged.
 - [Shedding floods](shedding-floods.md) and [resting and proving](resting-and-proving.md). What a flood and an idle relay cost, calls that are held open, and a proof that was taken out again.
@@ -257,3 +265,5 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Invariants after every step](invariants.md). What the simulators check inside the endpoints.
 - Attacking [the sender's fixes](attacking-the-senders-fixes.md) and [the receiver's](attacking-the-receivers-fixes.md) of 0.6.0. What broke, what held, and what was not tried.
 - The tests that changed for 0.6.0: [repeats](changed-tests/repeats.md), [salvage](changed-tests/salvage.md), [storage](changed-tests/storage.md), [`scree read`](changed-tests/answering-for-each-line.md), [gateways](changed-tests/named-rollbacks-and-holders.md), [Kafka](changed-tests/kafka-asks-or-refuses.md), [membership](changed-tests/membership-and-evidence.md), [the last open finds](changed-tests/open-finds.md) and [Python](changed-tests/python-on-rust.md).
+- [Tests that count their misses](changed-tests/counted-misses.md). Seven held by their draw; how the counts are set.
+- [The tests that lost lines since c8e918b0](changed-tests/since-c8e918b0.md). Five had been eased, and four are tightened.

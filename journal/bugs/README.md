@@ -5,22 +5,22 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: **3 losses, 3 wrong answers and 3 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
 
-What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
+[The lesser ones, case by case](case-by-case.md), have their figures. What is the doing of kafka-python, librdkafka, [kafkajs](../the-last-nine.md#kafkajs),
+[a filter behind a pipe](../the-last-nine.md#lines-in-a-pipe) or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
 
 | kind | bug | test | next |
 |---|---|---|---|
 | loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover; the libraries repeat, and `scree read` [waits](../the-last-nine.md#a-takeover-that-a-restore-forgets) |
 | loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | `nor_does_it_without_one` | mended [within parity's reach](../local-parity.md), and by `scree scan` |
 | loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | **none** | only under a warning: [the status and the drain wait for it](../the-last-nine.md#evidence-that-has-not-crossed) |
-| wrong | [a send of kafkajs that sleeps through the probe is reordered](kafkajs-retry-reorders-records.md) | **none** | [only if it sleeps for over 30 s, or longer than its pauses show](../the-last-nine.md#kafkajs) |
 | wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | `nor_is_one_whose_message_was_lost_on_the_way` | [refused once the name is seen to be shared](../the-last-nine.md#plain-counts); bookmarks close it |
-| wrong | [a line that a filter holds goes out of date](lines-go-stale-in-a-pipe.md) | **none** | [a second process takes back all that is still in the pipe](../the-last-nine.md#lines-in-a-pipe) |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), which [signed answers would not lift](../the-last-nine.md#a-restored-endpoint) |
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | **none** | [later ones are refused](../the-last-nine.md#forks-of-040) |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
-| stop | [a `main` that cannot open stops its site](a-main-that-cannot-open-stops-its-site.md) | `a_main_whose_folder_cannot_be_opened...` | the site's papers, status and twins all hang on `main` |
+| stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, or if its volume hangs at a start | **none** | needs an election for the site itself |
+| stop | [a pipeline that does not confirm exits after a restart of the receiver, and kafkajs with its default `maxRetryTime` waits up to 70 s](../the-last-nine.md); **new with fixes** | **none** that fails | going on could skip or reorder |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
 | stop | [replaced members elect if a config goes back too](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | [a limit of the design](../../docs/promises.md#limits-of-screes-design); what they accept can be salvaged |
@@ -40,24 +40,21 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 | small | [a dead branch can be called unproven](../unproven-files.md#the-cost) if pruning cannot wait for its backfill; **new with a fix** | **none**; by reading | it was deleted unasked before |
 | small | [files that were moved out at a follower stay "unproven" at the far end](../unproven-files.md) | **none** | its next session ends it |
 | small | [droppers are suspected late, and a thief of its key can get a relay suspected](../accused-and-witnesses.md) | `every_such_dropper_is_suspected_by_its_fourth_drop` | partly mended |
-| small | the status does not name a provider whose relays are all dark | **none** | not tried |
+| small | [the relays' states miss a lone lossy relay, a gang that serves checks, and a provider that has all of an end's neighbours](../whom-to-call.md) | **none** | |
 | small | an idle stream sends over a gigabyte a day | **none** | not tried |
 | path | `scree-sim chaos --whole --aimed --first-seed 22 --seeds 1` leaves 97 messages unsaved, although a path works | **none** but that command | not traced |
 | small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | not tried |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
-| small | a hung anchor keeps a site's `drain` from its later streams, and the error does not say which are closed | **none** | not tried |
 | small | the status is 0 for a moment after an anchor's folder is moved away | **none** | the anchor is rewritten within 6 s |
-| small | while `main`'s disk hangs, other streams' statuses blame their own | **none** | not tried |
-| small | [logs and clients' errors advise commands without `--stream`](an-overrule-hits-another-stream.md) | **none** | only `reinstate --stop` guards against that |
 | small | a reload waits while the mount of the node's own folder hangs | **none**; by reading | only TLS files are given up |
 | small | [groups have a median 2 to 6 ms longer than at c8e918b0](../election-timeout.md#on-a-quiet-machine) | **none**; `failover` measures it | not traced |
 | small | [commands wait beside bulk at the full rate or on a line that narrows, and idle streams cost a core](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
 | small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
-| path | [the router's own flood stops crowded relays after an outage](../confining-the-fallback.md) | `the_routers_own_floods_keep_to_a_part_in_an_outage` | its dials are not confined |
+| path | [the scheduled mode's search fills crowded cores after an outage](../spare-time.md#what-failed-and-what-stands-in-the-way) | **none**; `the_router_gets_crowded_machines_back...` shows it with `outage(10)` | the router's own floods are confined now |
 | path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
-| path | [a gang that turns and frames honest relays keeps the stream 2 to 4.5 s behind](../attacking-trust.md) | **none** but `bench/workload field --attack perjure+mutiny --set ms=3000` | one simulated seed |
-| path | [an end's return from a pause starves relays that share cores](../endpoint-stages.md) | **none**; `bench/recovery` measures it | traced; one beacon, and no flood beside it |
+| path | [a gang that first serves for seconds, and then leaks or frames honest relays, keeps the stream over a second behind](../attacking-trust.md) | **none** | one simulated seed each; not traced |
+| path | [an end's return from a pause starves relays that share cores](../endpoint-stages.md) | **none**; `bench/recovery` measures it | [eased in simulation](../spare-time.md) |
 | path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
 | path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |
 | path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
@@ -70,9 +67,11 @@ What is the doing of kafka-python, librdkafka or SIGKILL is [among the limits](.
 
 **Suspected or seen once, and without a test:**
 
-- With no fault, 7 to 11 of 12 relays became "avoided" within 20 s, on shared cores.
+- With no fault, the router "avoided" 7 to 11 of 12 relays within 20 s, on shared cores. The status no longer goes by that.
 - A relay's [bound on kernel buffers](kernel-buffers-have-no-bound.md) does not grow with `guarantee_bytes`.
-- [A roll call](long-lone-path-in-a-vast-mesh.md#control-traffic) halved the full rate for 7 s where 600 relays shared eight cores.
+- [A roll call](../spare-time.md) makes messages wait 1 to 2 s where 400 relays share three cores.
+- On cores with waits of 400 ms, a bulk stream got about 1 Mbit/s over loopback and fell behind for good, while `main` kept up.
+- On two overloaded cores, a path that reorders was used to 19, 22 and 40%. That was not traced.
 - Seeds 794 and 940530 of the groups' trial demand bookmarks needlessly. That looks like the known case, and was not traced.
 - A storm of groups on real processes, on seed 940000, stalled at the refusal for lost confirmations. Whether a restore had caused that was not checked.
 - Log files that are put back at a follower may stay "lost" until it leads.
@@ -148,7 +147,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A plain call's refused messages were never compared](refused-messages-are-never-compared.md)
 - [`systemctl reload` skipped a revocation beside a broken file](reload-skips-a-revocation.md)
 - [A salvage passed over a damaged message, and took another stream's](salvage-passes-over-damage.md)
-- [Readers unpacked whole batches before any budget was asked](readers-unpack-whole-batches.md)
+- [A `main` that could not open stopped its site](a-main-that-cannot-open-stops-its-site.md)
 - [An overrule hit another stream](an-overrule-hits-another-stream.md)
 - [A process that an `--exec` program had started outlived it](helper-outlives-its-program.md)
 
