@@ -58,3 +58,17 @@ As a check, every number and every span of code in the old pages was looked for 
 
 Two ways to the target were rejected. Moving the pages on storage and routing to the crates, and dropping the glossary, would take 1,800 words out of the count and leave an operator
 without reasons. Compressing further brings back the riddles. What is left is mostly limits and their remedies, so the manual shrinks when those are mended: the known issues alone take 2,400 words.
+
+## The cut for 0.6.0
+
+With streams, tunnels and the new status, the manual had 22,259 words by `wc -w`, against a target of 19,000. What a user needs on a first reading stayed. The rest went here:
+
+| From | To |
+|---|---|
+| The known issues' rare paths, slowdowns and recoveries | [Case by case](bugs/case-by-case.md). The page sums them up by kind, and keeps every loss, wrong answer and hole in full |
+| Kafka's limits and error codes | [`crates/kafka`](../crates/kafka/README.md) |
+| The cases of `scree read`, limits of files, larger buffers, and charters by hand | [`crates/scree`](../crates/scree/README.md) |
+| Leases after a restart, and what the stream remembers of names | [`crates/api`](../crates/api/README.md) |
+| The streams' exact shares, and a tunnel's ages | [`crates/carrier`](../crates/carrier/README.md), [`crates/tunnel`](../crates/tunnel/README.md) |
+
+The cost is that the Debian package has only the manual, so these references need the source.
