@@ -28,7 +28,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 | 10. Kafka | [Built](kafka.md) and [attacked](attacking-the-offsets.md). Both clients hold the rate, and miss their p99 |
 | 11. Layout and manual | [Done](layout.md), but old formats are read in three places besides the migration. The simulator's tests were not run on two cores |
 
-**Next, in this order:**
+**What was next then, in this order:**
 
 1. Finish [the last check](last-check.md): 100 storms on one commit. At a load average of 1,000, five storms failed or never began, and three of those are not explained. At 160, all of 48 held.
 2. `scree status --at` says that all is well for 0.3 s after a member has exited. That has no test.
@@ -102,7 +102,8 @@ What those need to know:
 - [When the sender's line is narrow](narrow-sender-line.md). Waits that were the clients', queues that were sent twice, and a backlog on several lanes.
 - [One interface for the layers](arbiter.md). The arbiter, and why the router keeps its own trials.
 - [Telling a full line from busy cores](line-gauge.md). Gauges that collapsed, and one that cuts from the peak.
-- [Runs weighed together, and scouts that shadow lanes](runs-and-shadows.md). The router that trusts only delivered load, step by step.
+- [Runs weighed together, and scouts that shadow lanes](runs-and-shadows.md). The router that trusts only delivered load: each step's gain, and what is missed.
+- [Attacking that router](attacking-runs.md). Delay was the best reply, and a small mesh its weak spot. Also patience, chores and checks under attack.
 - [Floods and beacons in spare time](spare-time.md). Also stalls of an end, what idle relays cost, and the injector's lag.
 
 ### The earlier router
@@ -164,6 +165,8 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Parity in little memory](parity.md). A bound on its memory, and why new links have it.
 - [A brake before the queue overflows](brake.md). Narrow lines, fairness to TCP, queues of seconds, and jitter.
 - [Waits that are no queue](waits.md). Telling jitter and narrow lines from congestion.
+- [Promise 4 on narrow, jittery and lossy links](bad-links.md). The links were not the limit, so the router is patient behind a backlog.
+- [An idle stream rests](rest.md). One packet in 0.6 s while nothing is lost.
 - [Addresses and small MTUs](addresses.md). Which address a packet leaves from, and how TCP gets past a black hole.
 - [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.
 
@@ -184,7 +187,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Groups on separate machines](groups-on-machines.md). Real power cuts, partitions and lost machines.
 - [Toward a thousand machines](thousand-machines.md). 20,000 relays on 100 single cores, and why the next step was not taken.
 - [Crowded cores](crowded-cores.md). Fewer frames, a brake on the search, and 128 neighbours against the loss of machines.
-- [A hundred machines again](hundred-machines.md). The rate among flooders has doubled, and the p99 is still too long for 1,000.
+- [A hundred machines again](hundred-machines.md). The rate among flooders has doubled. Why the stream still falls behind there.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
 
 ## Operators and clients
@@ -253,7 +256,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Commands beside bulk](paced-bulk.md). Parts, a window of one round trip, and when held bulk counts as a backlog.
 - [Several streams](several-streams.md). Roles apart from sites, the carrier, and the daemon that hosts them.
 - [Proved relays](proved-relays.md). A router that prices relays by delivered load: far better against three gangs, worse against two, and not merged.
-- [Trust and scouts](trust-and-scouts.md). A router that trusts only delivered load: several times better against most gangs, worse against two. [Runs and shadows](runs-and-shadows.md) overtook it.
+- [Trust and scouts](trust-and-scouts.md). The first design of a router that trusts only delivered load: several times better against most gangs, worse against two. [Runs and shadows](runs-and-shadows.md) overtook it.
 - [Quiet datagrams](quiet-datagrams.md) and [cut-through](cut-through.md). What a relay wakes for, and passing on half a shard before the rest has come.
 - [Kinds of relay](kinds-of-relay.md). A router that infers under what load each relay breaks. It lost to a simpler one, and was not merged.
 - [Shedding floods](shedding-floods.md) and [resting and proving](resting-and-proving.md). What a flood and an idle relay cost, calls that are held open, and a proof that was taken out again.
@@ -267,3 +270,5 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - The tests that changed for 0.6.0: [repeats](changed-tests/repeats.md), [salvage](changed-tests/salvage.md), [storage](changed-tests/storage.md), [`scree read`](changed-tests/answering-for-each-line.md), [gateways](changed-tests/named-rollbacks-and-holders.md), [Kafka](changed-tests/kafka-asks-or-refuses.md), [membership](changed-tests/membership-and-evidence.md), [the last open finds](changed-tests/open-finds.md) and [Python](changed-tests/python-on-rust.md).
 - [Tests that count their misses](changed-tests/counted-misses.md). Seven held by their draw; how the counts are set.
 - [The tests that lost lines since c8e918b0](changed-tests/since-c8e918b0.md). Five had been eased, and four are tightened.
+- Tests that changed with [the last nine fixes](changed-tests/the-last-nine.md), with [runs, busy links and chores](changed-tests/runs-patience-and-chores.md), and with [rest and patience](changed-tests/resting.md).
+- [Attacking streams in groups, and the last nine fixes](attacking-streams-in-groups.md). A lost line in a pipe, a follower's wrong answer, and a drain that relays can hold up.

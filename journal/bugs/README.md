@@ -5,7 +5,7 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+Worst first: **3 losses, 2 wrong answers and 3 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
 
 [The lesser ones, case by case](case-by-case.md), have their figures. What is the doing of kafka-python, librdkafka, [kafkajs](../the-last-nine.md#kafkajs),
 [a filter behind a pipe](../the-last-nine.md#lines-in-a-pipe) or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
@@ -16,11 +16,13 @@ Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the sto
 | loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | `nor_does_it_without_one` | mended [within parity's reach](../local-parity.md), and by `scree scan` |
 | loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | **none** | only under a warning: [the status and the drain wait for it](../the-last-nine.md#evidence-that-has-not-crossed) |
 | wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | `nor_is_one_whose_message_was_lost_on_the_way` | [refused once the name is seen to be shared](../the-last-nine.md#plain-counts); bookmarks close it |
+| wrong | [a read that is killed in a write can have the rest of a line taken back](../attacking-streams-in-groups.md#what-was-found) | **none**; by reading | a window of microseconds |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), which [signed answers would not lift](../the-last-nine.md#a-restored-endpoint) |
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | **none** | [later ones are refused](../the-last-nine.md#forks-of-040) |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, or if its volume hangs at a start | **none** | needs an election for the site itself |
 | stop | [a pipeline that does not confirm exits after a restart of the receiver, and kafkajs with its default `maxRetryTime` waits up to 70 s](../the-last-nine.md); **new with fixes** | **none** that fails | going on could skip or reorder |
+| stop | [relays that offend in turn hold up a drain](../attacking-streams-in-groups.md#what-was-found); **new with a fix** | `relays_that_offend_in_turn_do_not_hold_up_a_drain` | wait only for the cases listed when it began |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
 | stop | [replaced members elect if a config goes back too](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | [a limit of the design](../../docs/promises.md#limits-of-screes-design); what they accept can be salvaged |
@@ -41,23 +43,22 @@ Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the sto
 | small | [files that were moved out at a follower stay "unproven" at the far end](../unproven-files.md) | **none** | its next session ends it |
 | small | [droppers are suspected late, and a thief of its key can get a relay suspected](../accused-and-witnesses.md) | `every_such_dropper_is_suspected_by_its_fourth_drop` | partly mended |
 | small | [the relays' states miss a lone lossy relay, a gang that serves checks, and a provider that has all of an end's neighbours](../whom-to-call.md) | **none** | |
-| small | an idle stream sends over a gigabyte a day | **none** | not tried |
-| path | `scree-sim chaos --whole --aimed --first-seed 22 --seeds 1` leaves 97 messages unsaved, although a path works | **none** but that command | not traced |
+| small | [an idle stream takes 6 GB a day while packets are being lost](../rest.md), and [a TCP flow beside a backlog gets 25 to 37%](../bad-links.md) | **none** | |
 | small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | not tried |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
 | small | the status is 0 for a moment after an anchor's folder is moved away | **none** | the anchor is rewritten within 6 s |
 | small | a reload waits while the mount of the node's own folder hangs | **none**; by reading | only TLS files are given up |
 | small | [groups have a median 2 to 6 ms longer than at c8e918b0](../election-timeout.md#on-a-quiet-machine) | **none**; `failover` measures it | not traced |
-| small | [commands wait beside bulk at the full rate or on a line that narrows, and idle streams cost a core](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
+| small | [commands wait beside bulk at the full rate or on a line that narrows](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
 | small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
 | path | [the scheduled mode's search fills crowded cores after an outage](../spare-time.md#what-failed-and-what-stands-in-the-way) | **none**; `the_router_gets_crowded_machines_back...` shows it with `outage(10)` | the router's own floods are confined now |
 | path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
-| path | [a gang that first serves for seconds, and then leaks or frames honest relays, keeps the stream over a second behind](../attacking-trust.md) | **none** | one simulated seed each; not traced |
+| path | [a start among traitors, a gang that strikes after serving, and stolen keys cost about a second](../runs-and-shadows.md#what-stands-in-the-way) | **none** | a report of a loss takes 120 to 180 ms |
 | path | [an end's return from a pause starves relays that share cores](../endpoint-stages.md) | **none**; `bench/recovery` measures it | [eased in simulation](../spare-time.md) |
 | path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
 | path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |
-| path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [tried, and partly mended](../waits.md) |
+| path | [200 ms of jitter](jitter-passes-for-a-queue.md), [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [mended on a single path](../bad-links.md), but for the last two |
 | path | [stolen keys on shared lines](g4-pruned-flooding.md), if those are narrow or the leeches are quicker | `and_over_quic`, `lines_of_healed_relays_are_used_although...` | partly mended |
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
 | path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | `among_scapegoats_on_every_seed` | partly mended |
@@ -70,7 +71,7 @@ Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the sto
 - With no fault, the router "avoided" 7 to 11 of 12 relays within 20 s, on shared cores. The status no longer goes by that.
 - A relay's [bound on kernel buffers](kernel-buffers-have-no-bound.md) does not grow with `guarantee_bytes`.
 - [A roll call](../spare-time.md) makes messages wait 1 to 2 s where 400 relays share three cores.
-- On cores with waits of 400 ms, a bulk stream got about 1 Mbit/s over loopback and fell behind for good, while `main` kept up.
+- On cores with waits of 400 ms, a bulk stream got about 1 Mbit/s over loopback and fell behind for good, while `main` kept up. [That was not traced](../attacking-streams-in-groups.md).
 - On two overloaded cores, a path that reorders was used to 19, 22 and 40%. That was not traced.
 - Seeds 794 and 940530 of the groups' trial demand bookmarks needlessly. That looks like the known case, and was not traced.
 - A storm of groups on real processes, on seed 940000, stalled at the refusal for lost confirmations. Whether a restore had caused that was not checked.
@@ -96,7 +97,7 @@ Older ones:
 
 | bug | what is left | test | next |
 |---|---|---|---|
-| [G8](../brake.md) | lines of under 1 Mbit/s with short queues, and links with both much jitter and loss, stay under a third | `the_narrowest_lines_are_used_over_the_real_transports`, `links_with_jitter_and_loss_are_used_over_the_real_transports` | wider lines are mended; what helps one of these harms the other |
+| [G8](../brake.md) | narrow or jittery links stay under a third beside bulk, or in a mesh of several paths that loses over 5% | **none** that fails | [patience](../bad-links.md) mends the rest, and harms a flapping siege |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |

@@ -7,32 +7,38 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 
 | Situation | What happens |
 |---|---|
-| Access lines of 0.5 Mbit/s or less with short queues, or of 1 Mbit/s that lose 5%, and no attacker | The stream gets 25 to 35%. |
-| Links with both 30 ms of jitter and 1% loss, and no attacker | It gets 25 to 30% in the first minute. |
+| Access lines of 0.25 Mbit/s with short queues, and no attacker | The stream gets 28 to 42% (real processes, on [earlier builds](../bad-links.md)). |
+| A mesh with several paths loses over 5% of its packets, or bulk waits, on narrow or jittery links. | The router is not patient there. It got 25 to 35% of lines of 0.5 Mbit/s, of 1 Mbit/s that lose 5%, and of links with 30 ms of jitter and 1% loss. |
 | The attacker has the keys of the only honest path's relays, their links share access lines, and corrupt neighbours pass on acknowledgements sooner than that path. | It gets 5 to 8%, until you re-key those relays. |
 | The attacker has those keys, and the lines carry 4 Mbit/s or less over QUIC. | It gets 32 to 48% at 4 Mbit/s, and 13 to 19% at 1 Mbit/s. |
 | Corrupt neighbours flood an honest relay's access line. | It gets 7 to 24%. |
 | The attacker has those keys, and over 56 corrupt neighbours surround one relay of the path. | The path gets only its turn among them. |
 | The honest path has a round trip of over 5 s, or is far faster than the stream. | An attacker can put off its use by 5 to 80 minutes. |
-| Links have 200 ms of jitter, or reorder datagrams by 50 ms. | The stream can stay under a third for minutes. |
+| Links have 200 ms of jitter, or reorder datagrams by 50 ms, and the router is not patient, as in the second row. | The stream can stay under a third for minutes. |
 | The path has a round trip of 3.6 s, or 200 relays, or a line of 0.25 Mbit/s that `line_kbit_s` does not state. | Delivery can pause for 33 to 37 s. With a round trip of 30 s and a choice of paths, it pauses for nearly a minute. |
 | A mesh has over 1,024 relays, and the fast router cannot use its only honest path. | Delivery can pause for 144 s more, while the fallback modes widen. |
 | The same, with hundreds of relays on a core. Or many of those relays run 0.5.0 or earlier. | A fallback mode overloads the cores, and carries nothing. |
 | 2,000 relays share ten cores, and an outage outlasts the router's turn. | The scheduled mode's search fills the cores, and can deliver next to nothing for 9 s or more afterwards. |
 | A link carries 20 kbit/s. | Delivery can pause for over a minute. |
 | A link has a round trip of over 5 s. | It takes minutes to start. |
-| `scree-sim chaos --whole --aimed`, on seed 22 | 97 messages stay unsaved, although a path works. |
 
 ## Slowdowns
 
+- A start among relays that betray all load waits 0.5 to 1.7 s. A gang that serves everything for a while, and then fails or delays most load, makes messages wait up to 0.85 s for about 3 s.
+  One that also frames honest relays had about 1 s on an early build of the router. With every key stolen the stream waits about 1 s.
+- A lone honest path can take 1 to 2 s longer to find than in 0.5.0.
+- Beside a bulk stream at 75 Mbit/s, `main`'s full rate had a p99 of 371 ms, against 132 alone (one run of real processes on a busy host).
+- After 8 s of idleness, a further stream's first receipt under attack can take half a second. Three idle ones took a core across 600 relays before they rested, which was not measured again.
+- Beside a stream with a backlog, a TCP flow gets 25 to 37% of a line, and less on starved cores.
+- On a host that stalls, a bulk stream fell behind for good after failovers, at about 1 Mbit/s (real processes).
 - Under attack, one select and execute in a hundred takes 340 to 590 ms through a tunnel, against a median of 130. That was on real processes and a busy host.
 - When an end returns from a pause of 20 s, new messages can wait over a second where relays share cores. On real processes it was 2 to 4 s, before relays left beacons to their spare time.
 - A flooder is not shed while its link is in use, or at under 200 frames a second. A neighbour on a link in use can claim 20 handshakes a second.
 - One corrupt neighbour can add 20 s to each start of a single endpoint or a whole group.
 - With groups under failovers, the median latency is 2 to 6 ms longer than in 0.5.0, for no known cause (real processes).
 - On starved cores, a group once held 19 elections without serving in 200 s. Four other runs with real processes stalled or never began. No cause is known.
-- With 200 relays on each core of real machines, the stream falls 5% short of the full rate if corrupt relays flood their neighbours, and far
-  behind once the machines that carry it are lost.
+- On 100 one-core machines with 200 relays each, the stream is at its limit: 33,600 to 41,500 messages a second, with a median wait of 0.6 to 4.7 s.
+  It falls far behind once the machines that carry it are lost.
 - Where 64 relays with 32 links each start together on one small core, their handshakes can keep the stream from starting for over 40 s.
 - For a minute after relays were short of cores, a new path can take 2.5 s to find instead of 0.5 (real processes).
 - Where 100 relays share one core, reliable flooding carries next to nothing. After a stall of 10 s or a slow start, the stream can then trickle for over a minute.
@@ -51,6 +57,7 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 
 ## Recovery
 
+- Relays that are convicted in turn, one in 750 ms, hold up `scree drain`. 400 have about half an hour of such convictions, by computation.
 - In a group no stream is served while `main` has no leader, as when it is damaged at two members of three, or waits for a member.
 - If `main`'s volume hangs at a start, the endpoint's other streams do not start either.
 - A reload waits for as long as the mount of the node's own folder hangs.
@@ -77,6 +84,7 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 - A provider that has all the neighbours of an end cannot be told from that end's own line, and is not named.
 - A single relay whose line loses datagrams stays "up" while its links repair them. It shows only in its provider's share of late checks.
 - A gang that serves empty packets looks up, unless the stream's own losses make it suspected.
+- If most relays lose every check, a dark provider is shown as unknown, and not as down.
 - A dead branch's files can be called unproven, if the far end prunes past them during their backfill, or the disk fills.
 - After unproven files are moved out of a follower's folder, the far end calls them unproven until its next session.
 - A relay that drops 1 packet in 2,000 can need ten drops or more to be suspected, if its neighbours are corrupt or its links are full or falter. One that feigns an outage for each drop is only avoided.

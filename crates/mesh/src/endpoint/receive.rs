@@ -47,12 +47,16 @@ impl MeshEndpoint {
         }
         self.router.handle_passed(packet.packet().wire_bytes());
         if let Some(forwarding_graph) = packet.forwarding_graph().filter(|_| !self.is_routing()) {
-            self.gauge_line(now, Some(forwarding_graph.rtt));
+            self.gauge_line(now, Some(forwarding_graph));
+            if !self.flow_statuses.is_empty() && !self.is_active() {
+                self.ways_back.note(now, self.far_end, forwarding_graph, upstream.call.peer);
+            }
         }
         let (id, incarnation, serial, events_before) =
             (packet.id(), packet.incarnation, packet.serial, self.events.len());
         let (origin, rtt) =
             (packet.origin, packet.forwarding_graph().map(|forwarding_graph| forwarding_graph.rtt.into()));
+        let is_bulk = packet.forwarding_graph().is_some_and(|forwarding_graph| forwarding_graph.is_bulk);
         self.slide.hold(now, packet.clone(), Some(upstream));
         if let Some(envelope) = self.unpack(now, packet) {
             self.inbox.note_arrival(incarnation, serial, &envelope);
@@ -66,6 +70,7 @@ impl MeshEndpoint {
                 upstream: upstream.call.peer,
                 arrived_at: now,
                 rtt,
+                is_followed: is_bulk && !envelope.pieces.is_empty(),
             };
             let completed_items = self.events.range(events_before..).any(|event| matches!(event, Event::Item(_)));
             self.acks.handle_packet(way, completed_items);
@@ -227,6 +232,9 @@ impl MeshEndpoint {
     }
 
     pub(super) fn handle_status(&mut self, now: Instant, incarnation: Incarnation, status: Status) {
+        if self.incarnations.latest() != Some(incarnation) {
+            self.flow_statuses.stir();
+        }
         if self.incarnations.handle_status(now, incarnation, &status) {
             scree_base::stamp!("far_status {}", status.version);
             self.events.push_back(Event::Status(status.bytes));
