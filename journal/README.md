@@ -185,7 +185,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [What paced shards and the mended pace measure](measuring-paced-shards.md). A starved machine, and `corvane` on a quiet one.
 - [The new data path on rented machines](new-path-on-machines.md). Both transports, capped and not.
 - [Groups on separate machines](groups-on-machines.md). Real power cuts, partitions and lost machines.
-- [Toward a thousand machines](thousand-machines.md). 20,000 relays on 100 single cores, and why the next step was not taken.
+- [Toward a thousand machines](thousand-machines.md). 20,000 relays on 100 single cores, and up to 200,000 on 500, with where their time goes.
 - [Crowded cores](crowded-cores.md). Fewer frames, a brake on the search, and 128 neighbours against the loss of machines.
 - [A hundred machines again](hundred-machines.md). The rate among flooders has doubled. Why the stream still falls behind there.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
@@ -268,7 +268,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Invariants after every step](invariants.md). What the simulators check inside the endpoints.
 - Attacking [the sender's fixes](attacking-the-senders-fixes.md) and [the receiver's](attacking-the-receivers-fixes.md) of 0.6.0. What broke, what held, and what was not tried.
 - The tests that changed for 0.6.0: [repeats](changed-tests/repeats.md), [salvage](changed-tests/salvage.md), [storage](changed-tests/storage.md), [`scree read`](changed-tests/answering-for-each-line.md), [gateways](changed-tests/named-rollbacks-and-holders.md), [Kafka](changed-tests/kafka-asks-or-refuses.md), [membership](changed-tests/membership-and-evidence.md), [the last open finds](changed-tests/open-finds.md) and [Python](changed-tests/python-on-rust.md).
-- [Tests that count their misses](changed-tests/counted-misses.md). Seven held by their draw; how the counts are set.
+- [Tests that count their misses](changed-tests/counted-misses.md). Some held only by their draw; how the counts are set.
 - [The tests that lost lines since c8e918b0](changed-tests/since-c8e918b0.md). Five had been eased, and four are tightened.
 - Tests that changed with [the last nine fixes](changed-tests/the-last-nine.md), with [runs, busy links and chores](changed-tests/runs-patience-and-chores.md), and with [rest and patience](changed-tests/resting.md).
 - [Attacking streams in groups, and the last nine fixes](attacking-streams-in-groups.md). A lost line in a pipe, a follower's wrong answer, and a drain that relays can hold up.

@@ -55,6 +55,7 @@ Worst first: **3 losses, 2 wrong answers and 3 security holes,** and then the st
 | path | [the scheduled mode's search fills crowded cores after an outage](../spare-time.md#what-failed-and-what-stands-in-the-way) | **none**; `the_router_gets_crowded_machines_back...` shows it with `outage(10)` | the router's own floods are confined now |
 | path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
 | path | [a start among traitors, a gang that strikes after serving, and stolen keys cost about a second](../runs-and-shadows.md#what-stands-in-the-way) | **none** | a report of a loss takes 120 to 180 ms |
+| path | [a path of 12 s behind a lent acknowledgement pauses for over 30 s](../changed-tests/counted-misses.md), **four times as often as with the earlier router** | `that_path_has_no_long_gap_on_any_seed` | three turns in a row save nothing |
 | path | [an end's return from a pause starves relays that share cores](../endpoint-stages.md) | **none**; `bench/recovery` measures it | [eased in simulation](../spare-time.md) |
 | path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
 | path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |
@@ -103,7 +104,7 @@ Older ones:
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30 | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used` | [tried](gaps-on-slow-paths.md); what helps one path harms another |
 | [G3](../truthful-simulator.md#what-it-found) | the search's handshakes stop 600 relays on two cores for 5 s or more | `sinkholes_hold_the_stream_up_only_briefly...` | not tried |
-| [scale](../thousand-machines.md) | with 200 relays on each core, the stream falls short among flooders, and far behind once the machines that carry it are lost | **none**: both now show only on real machines | [floods are shed](../shedding-floods.md), and [the rate has doubled](../hundred-machines.md) |
+| [scale](../thousand-machines.md) | among flooders, the stream is at its limit with 200 relays on each core, and far behind with 400, or once the machines that carry it are lost | **none**: both now show only on real machines | [floods are shed](../shedding-floods.md), and [the rate has doubled](../hundred-machines.md) |
 | [G3](../narrow-sender-line.md#three-tests) | among scapegoats, some seeds are slow to resume after a long pause of the receiver | `so_it_does_after_a_long_pause_on_every_seed` | partly mended; the rest is a cold search |
 | [S2](s2-gang-slows-a-refill.md) | a refill still waits for each packet that a gang delays | **none** that fails | eased by a larger credit |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait beside a refill on a link that narrows: [over QUIC](../changed-tests/second-review.md#what-the-quick-model-hid) 14 s under the guarantee | `..._narrows_under_the_scheduled_mode` | mended from 24 s in the simulator, but not over the kernel's TCP |

@@ -14,6 +14,7 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 | Corrupt neighbours flood an honest relay's access line. | It gets 7 to 24%. |
 | The attacker has those keys, and over 56 corrupt neighbours surround one relay of the path. | The path gets only its turn among them. |
 | The honest path has a round trip of over 5 s, or is far faster than the stream. | An attacker can put off its use by 5 to 80 minutes. |
+| The only honest path has a round trip of 12 s, and corrupt relays lend a quick acknowledgement. | Delivery pauses for up to 35 s. It passes 30 s in 21 of 48 runs, against 5 of 48 with the earlier router. |
 | Links have 200 ms of jitter, or reorder datagrams by 50 ms, and the router is not patient, as in the second row. | The stream can stay under a third for minutes. |
 | The path has a round trip of 3.6 s, or 200 relays, or a line of 0.25 Mbit/s that `line_kbit_s` does not state. | Delivery can pause for 33 to 37 s. With a round trip of 30 s and a choice of paths, it pauses for nearly a minute. |
 | A mesh has over 1,024 relays, and the fast router cannot use its only honest path. | Delivery can pause for 144 s more, while the fallback modes widen. |
@@ -30,7 +31,7 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 - Beside a bulk stream at 75 Mbit/s, `main`'s full rate had a p99 of 371 ms, against 132 alone (one run of real processes on a busy host).
 - After 8 s of idleness, a further stream's first receipt under attack can take half a second. Three idle ones took a core across 600 relays before they rested, which was not measured again.
 - Beside a stream with a backlog, a TCP flow gets 25 to 37% of a line, and less on starved cores.
-- On a host that stalls, a bulk stream fell behind for good after failovers, at about 1 Mbit/s (real processes).
+- On a host that stalls, a bulk stream fell behind for good after failovers, at about 1 Mbit/s (real processes, with the earlier router).
 - Under attack, one select and execute in a hundred takes 340 to 590 ms through a tunnel, against a median of 130. That was on real processes and a busy host.
 - When an end returns from a pause of 20 s, new messages can wait over a second where relays share cores. On real processes it was 2 to 4 s, before relays left beacons to their spare time.
 - A flooder is not shed while its link is in use, or at under 200 frames a second. A neighbour on a link in use can claim 20 handshakes a second.
@@ -38,7 +39,7 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 - With groups under failovers, the median latency is 2 to 6 ms longer than in 0.5.0, for no known cause (real processes).
 - On starved cores, a group once held 19 elections without serving in 200 s. Four other runs with real processes stalled or never began. No cause is known.
 - On 100 one-core machines with 200 relays each, the stream is at its limit: 33,600 to 41,500 messages a second, with a median wait of 0.6 to 4.7 s.
-  It falls far behind once the machines that carry it are lost.
+  It falls far behind once the machines that carry it are lost. On 500 such machines it held the rate with a p99 of 574 ms. With 400 relays on each, it saved 15,000 a second at best among flooders.
 - Where 64 relays with 32 links each start together on one small core, their handshakes can keep the stream from starting for over 40 s.
 - For a minute after relays were short of cores, a new path can take 2.5 s to find instead of 0.5 (real processes).
 - Where 100 relays share one core, reliable flooding carries next to nothing. After a stall of 10 s or a slow start, the stream can then trickle for over a minute.
