@@ -64,7 +64,7 @@ Worst first: **3 losses, 2 wrong answers and 3 security holes,** and then the st
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
 | path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | `among_scapegoats_on_every_seed` | partly mended |
 | path | [a new path takes 2 s to find soon after relays were starved](outage-passes-for-starvation.md#still-open); **new with a fix** | `a_sudden_lone_path_is_found_within_a_second...` | mended from 25 s; a shorter wait starves them again |
-| path | [the rate dips among throttles](throttles-keep-drawing-data.md), **for longer than before the fixes of the search** | `it_is_kept_busy_on_every_seed` | neither a larger search nor one without the brake helps |
+| path | [the search backs off too little while all answers are late](../changed-tests/counted-misses.md), **more often than with the earlier router** | `it_nearly_always_gives_way_far` | the stream keeps up |
 | path | [narrowed paths are overfilled](narrowed-paths-are-overfilled.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | three rules eased it, and none ended it |
 
 **Suspected or seen once, and without a test:**
@@ -112,7 +112,7 @@ Older ones:
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | `the_answer_to_a_flood_counts...` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 
-**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `calm_on_a_real_network` misses on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, and `a_slow_backfill_ends` has about two seconds to spare. Seven others [count their misses](../changed-tests/counted-misses.md).
+**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `calm_on_a_real_network` misses on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, and `a_slow_backfill_ends` has about two seconds to spare. Others [count their misses](../changed-tests/counted-misses.md).
 
 **Suspected, and not shown,** so without a test:
 

@@ -46,7 +46,8 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 - When two long paths narrow to 0.2 Mbit/s, the router keeps overfilling them, and gets under half of both in about a quarter of the runs.
 - Where 400 relays share three cores, a roll call makes messages wait 1 to 2 s (real processes).
 - With 600 relays on two cores, the search for a single honest path stops the stream for 5 s, and on some seeds for over 30 s.
-- On two cores, among corrupt relays that attract traffic and then throttle it, the rate can fall to next to nothing for five seconds when a relay in use turns.
+- While all relays are short of CPU, the search backs off too little in 8 of 32 runs, against 2 of 50 with the earlier router. The stream kept up in all.
+- Among 6,000 attacked relays on 30 machines of one core, the stream is about 0.35 s behind after 3 s, against 0.1 s with the earlier router.
 - If a link loses most of its capacity during a backfill in scheduled mode, live messages can wait 14 s, or the backfill gets too little. Outside that mode they wait over 5 s in 3 runs of 40. With real processes and
   `fast_router = false`, they waited 11 to 26 s.
 - Among 400 corrupt relays that shift the blame, a few runs in a hundred have a p99 of over 40 ms beyond the round trip.
