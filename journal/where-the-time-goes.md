@@ -51,3 +51,43 @@ Under `nursery` the p99 is 939 ms, 26 times its limit.
 Under `nursery` they wait to be sent again, after the gang has dropped them. Planning then takes 87% of the sender's mesh thread. So the router comes first, then the clients' threads and the lines.
 
 At its limit (`ceiling`, offered 800,000 a second) the system saved 348,000 with the stamps on. The sender's mesh thread was 91% busy, its clients' threads 74%, and its commit thread 71% with the disk.
+
+## With the new router
+
+c8e918b0 and ea8eb93d took turns on one quiet machine, by `bench/audit`, for 20 s each and without link-time optimisation. Both had [the rig whose lines overlap](patches/overlapping-lines-for-c8e918b0.patch), which is about 2 ms kinder.
+Cells are the median and the p99 in ms, on seeds 53201, 53202 and 53203. No run broke a promise.
+
+| `field` | c8e918b0 | its cores | ea8eb93d | its cores |
+|---|---|---|---|---|
+| the mix | (112 / 231), 60 / 78, 62 / 78 | 11.9-13.1 | 60 / 72, 58 / 76, 61 / 75 | **13.3-15.0** |
+| `nursery` | (822 / 1,397), 392 / 1,045, 315 / 891 | 12.3-12.7 | 69 / 125, 70 / 112, 69 / 124 | 13.8-15.1 |
+| `bait` | (1,077 / 1,425), 562 / 822, 271 / 759 | 11.8-12.5 | 70 / **288**, 69 / 101, 68 / 115 | 12.6-13.9 |
+| `turncoat` | (76 / 203), 75 / 176, 76 / 211 | 13.9-14.2 | 68 / 182, 70 / 163, 68 / 218 | 13.9-14.6 |
+
+The machine's host took up to an eighth of its cores during the runs in brackets, so they flatter the new build.
+
+Single runs of aafa2052, which has the same product code, had these p99s on seeds 53131 to 53135: `leak` 147, `corvane` 61 on 13.0 cores, `drip` 213, `blackout` 146, and `failover` 258 with a longest wait of 404.
+**`ceiling` saved 325,000 a second there, against 409,000 to 432,000 with the old router.** The host took a little time from that run, and the loss was not traced.
+
+| stage of `nursery` at aafa2052, seed 78003 | limit | median | 90% | slowest |
+|---|---|---|---|---|
+| the client, and on to the sender's queue | 0.01 | 4.8 | 13.3 | 6.4 |
+| gathering, commit and sync | 0.15 | 2.2 | 3.6 | 2.4 |
+| waiting for a packet | 0 | 0.4 | 2.5 | **33.8** |
+| sealing, parity and resending | 0 | 0.6 | 3.1 | 0.3 |
+| all lines | 0.14 | 6.2 | 13.8 | 14.4 |
+| the links' own delay | 17.5 | 25.3 | 28.7 | 27.8 |
+| relays' work, and repairs | 0.08 | 3.1 | 4.2 | 3.4 |
+| the receiver | 0.15 | 2.3 | 4.4 | 2.9 |
+| the way back | 17.6 | 24.8 | 29.1 | 24.5 |
+| the sender's record, the answer and hand-offs | 0.01 | 3.2 | 9.7 | 5.5 |
+| **all** | **35.6** | **78.0** | **92.9** | **121.4** |
+
+Rows that join stages add up their figures. The p99 of that run was 116 ms, or 3.3 times the limit, where the same seed had 939. Plain `field` is at 2.1 times.
+
+**What stands in the way.** The slowest messages now wait for a packet, and the sender's mesh thread is 81% busy, so planning is the first suspect. Proved paths are 12 ms longer there and back than the shortest honest one, and the lines take 6.
+The busy relays compute for 6% of their time, are in the kernel for 2%, wait for a core for 3% and idle for the rest.
+
+**More threads for the clients gained nothing here.** With eight, the way to the sender's queue still takes 3 to 4 ms, and they take 1.85 cores where two took 1.4. So that wait is probably in the lab's own clients, and the spreading should be reviewed.
+
+Two other visits are not in these tables. In one the host took a quarter of the cores throughout, and `field` had a p99 of 359 ms. The other timed the router before its mends: `turncoat` had 519, `bait` 396, and `corvane` 451 after a stall of the host.
