@@ -87,6 +87,8 @@ Waiting for one *signed* answer does not help either. The thief's packets come t
 One case was no matter of time. The endpoint had the root's word that a key was retired, refused that log as a fork, and went on under the key. It now stays out of the mesh until a restate has merged the two.
 A relay can use that to hold a start, but only with a fork that the root has signed and that retires the other end's key.
 
+The full test run then found a race in that. Under a later charter the endpoint did not wait for the log at all, so the fork could arrive just after the start had been let go. It now waits for any log that it has not seen. The test on real processes failed once without that; the new one in the simulator was not tried without it.
+
 **What is left** is [what no endpoint can know](membership-lineage.md#what-no-endpoint-can-know). A running endpoint whose line is held has the same limit. So has a machine that no neighbour calls any more, because the change took its address.
 
 ## Forks of 0.4.0
