@@ -49,3 +49,8 @@ Six earlier storms gave no whole verdict: one showed the follower's answer, two 
 ## Not tried
 
 Power cuts, full or failing disks, pruning, groups of five, TLS and stock kafkajs in these storms; corrupt relays; a fork on real processes; any rate over a thousand messages a second in groups.
+
+## A race that the full test run found
+
+The test of a successor's line failed once in three runs of the suite. The read let a held signal end it just before it told its second process that the line was taken, so that process could still take an equal one. It now tells it first.
+After SIGKILL nothing can be told. That remainder is a known issue, found by reading, and has no test.

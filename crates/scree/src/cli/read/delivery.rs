@@ -247,8 +247,14 @@ impl<'a> Delivery<'a> {
                 Err(error) => (self.waiting, self.heartbeat, self.end) = (VecDeque::new(), None, Some(Err(error))),
             }
         }
-        self.output.hold_signals(!self.offered.is_empty())?;
-        self.brief_sentry(self.offered.len() - in_pipe)?;
+        // No signal may end the read while the sentry has offers on its list, or it could take a successor's equal line.
+        if self.offered.is_empty() {
+            self.brief_sentry(0)?;
+            self.output.hold_signals(false)?;
+        } else {
+            self.output.hold_signals(true)?;
+            self.brief_sentry(self.offered.len() - in_pipe)?;
+        }
         if let Some(answers) = self.answers.as_ref().filter(|_| !portion.marks.is_empty()) {
             answers.expect(portion.marks);
         }
