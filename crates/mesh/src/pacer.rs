@@ -15,6 +15,10 @@ use crate::limits::{BULK_WINDOW_BYTES_MIN, PACED_FLOOR_DIVISOR};
 /// The queue that it aims at: this long, or this share of the round trip. That is also how fast the window can grow.
 const QUEUE_MIN: Duration = Duration::from_millis(10);
 const QUEUE_SHARE: f64 = 0.25;
+/// Or so many times the jitter. Among such waits the least is luck, and a shorter queue cannot be seen.
+const QUEUE_JITTERS: u32 = 8;
+/// The jitter is the median of so many rounds, so a loss or a change of the line does not count.
+const JITTER_ROUNDS: usize = 15;
 /// In the last round of each cycle only this share of the path is filled, to see the round trip without the queue.
 const CYCLE_ROUNDS: u32 = 24;
 const DRAINED_SHARE: f64 = 0.75;
@@ -22,6 +26,9 @@ const DRAINED_SHARE: f64 = 0.75;
 const RATE_ROUNDS: usize = 4;
 /// Beyond two round trips, which one resend takes.
 const STUCK_SLACK: Duration = Duration::from_millis(50);
+/// The links go on sending parts that were stuck, and new ones would stick behind them. The gap bounds what that costs.
+const PAUSE: Duration = Duration::from_millis(500);
+const PAUSE_GAP_MIN: Duration = Duration::from_secs(10);
 /// A recall wastes at most this fraction of what has arrived, and the arrived part of one item of each flow.
 const WASTE_DIVISOR: usize = 4;
 
@@ -37,6 +44,7 @@ pub struct Pacer {
     /// For each flow that has had items since then, whether one has arrived whole.
     has_advanced: BTreeMap<u8, bool>,
     window_bytes: usize,
+    minds_waits: bool,
     /// Oldest first.
     admissions: VecDeque<Admission>,
     path: Path,
@@ -60,8 +68,13 @@ struct Path {
     round_began_at: Instant,
     /// The highest of each round, in bytes a second, the newest first.
     rates: [f64; RATE_ROUNDS],
+    /// The wait that gave each of those.
+    waits: [Duration; RATE_ROUNDS],
+    /// Of the rounds that have ended, the newest first.
+    surprises: [Duration; JITTER_ROUNDS],
     /// The shortest wait in this cycle, and in the last.
     least: [Option<Duration>; 2],
+    paused_at: Option<Instant>,
 }
 
 impl Pacer {
@@ -82,15 +95,26 @@ impl Pacer {
     /// Whether the parts under way are long overdue, as after the line has narrowed, and giving them up costs little:
     /// hardly any `other_bytes` would go twice with them, and far more has arrived since the last time.
     pub fn is_stuck(&self, now: Instant, other_bytes: usize) -> bool {
-        self.admissions.front().is_some_and(|oldest| now - oldest.at > 2 * self.path.least() + STUCK_SLACK)
+        self.admissions.front().is_some_and(|oldest| now - oldest.at > self.path.overdue_after())
             && WASTE_DIVISOR * other_bytes < self.placed_bytes
             && self.delivered_bytes >= (WASTE_DIVISOR * self.placed_bytes) as u64
+    }
+
+    /// The parts have been recalled because they were stuck.
+    pub fn back_off(&mut self, now: Instant) {
+        if self.path.paused_at.is_none_or(|at| now - at >= PAUSE_GAP_MIN) {
+            (self.path.paused_at, self.path.rates) = (Some(now), self.path.rates.map(|rate| rate / 2.0));
+        }
     }
 
     /// What may join the run now, beside the other flows' bytes under way. Unless it `minds_waits`, the parts are only
     /// held to twice what the layer that sends has taken.
     pub fn admit(&mut self, now: Instant, other_bytes: usize, minds_waits: bool) -> Vec<Load> {
+        self.minds_waits = minds_waits;
         if minds_waits {
+            if self.path.paused_at.is_some_and(|at| now - at < PAUSE) {
+                return Vec::new();
+            }
             let share = self.window_bytes as f64 / (self.window_bytes + other_bytes).max(1) as f64;
             self.window_bytes = self.window_bytes.min(self.path.window_bytes(share));
         }
@@ -116,7 +140,10 @@ impl Pacer {
     /// All that one acknowledgement has completed.
     pub fn handle_delivered(&mut self, bytes: usize) {
         if bytes > 0 {
-            self.window_bytes = slow_start(self.window_bytes, bytes, self.placed_bytes);
+            // After a stall all is acknowledged at once, and the last of it must not pass for all that the path takes.
+            let oldest = self.admissions.front().filter(|_| self.minds_waits);
+            let taken_bytes = self.placed_bytes.max(oldest.map_or(0, |it| it.flying_bytes));
+            self.window_bytes = slow_start(self.window_bytes, bytes, taken_bytes);
             (self.admitted_bytes, self.placed_bytes) = (self.admitted_bytes - bytes, self.placed_bytes - bytes);
             self.delivered_bytes += bytes as u64;
         }
@@ -159,6 +186,9 @@ impl Path {
     fn handle_arrival(&mut self, now: Instant, admission: &Admission) {
         if admission.at >= self.round_began_at && admission.is_limited {
             (self.round, self.round_began_at) = ((self.round + 1) % CYCLE_ROUNDS, now);
+            self.surprises.rotate_right(1);
+            self.surprises[0] = self.surprise();
+            self.waits.rotate_right(1);
             self.rates.rotate_right(1);
             self.rates[0] = 0.0;
             if self.round == 0 {
@@ -166,12 +196,36 @@ impl Path {
             }
         }
         let wait = (now - admission.at).max(Duration::from_micros(1));
-        self.rates[0] = self.rates[0].max(admission.flying_bytes as f64 / wait.as_secs_f64());
+        let rate = admission.flying_bytes as f64 / wait.as_secs_f64();
+        if rate > self.rates[0] {
+            (self.rates[0], self.waits[0]) = (rate, wait);
+        }
         self.least[0] = Some(self.least[0].map_or(wait, |least| least.min(wait)));
     }
 
     fn least(&self) -> Duration {
         self.least.into_iter().flatten().min().unwrap_or_default()
+    }
+
+    fn rate(&self) -> f64 {
+        self.rates.into_iter().fold(0.0, f64::max)
+    }
+
+    /// The part of this round's wait that its own bytes do not explain, given the quickest and the best of the last rounds.
+    fn surprise(&self) -> Duration {
+        let quickest = self.waits.into_iter().min().unwrap_or_default();
+        let at_best_rate = self.waits[0].mul_f64(self.rates[0] / self.rate().max(1.0));
+        self.waits[0].saturating_sub(quickest.max(at_best_rate))
+    }
+
+    /// What jitter adds to waits that meet no queue, as on a host that stalls.
+    fn leeway(&self) -> Duration {
+        let mut surprises = self.surprises;
+        QUEUE_JITTERS * *surprises.select_nth_unstable(JITTER_ROUNDS / 2).1
+    }
+
+    fn overdue_after(&self) -> Duration {
+        2 * (self.least() + self.leeway()) + STUCK_SLACK
     }
 
     /// Bulk gets only its `share` of the queue, so beside a heavy live load it leaves room for parity and resends.
@@ -180,9 +234,9 @@ impl Path {
         let wait = if self.round == CYCLE_ROUNDS - 1 {
             least.mul_f64(DRAINED_SHARE)
         } else {
-            least + QUEUE_MIN.max(least.mul_f64(QUEUE_SHARE)).mul_f64(share)
+            least + QUEUE_MIN.max(least.mul_f64(QUEUE_SHARE)).max(self.leeway()).mul_f64(share)
         };
-        (self.rates.into_iter().fold(0.0, f64::max) * wait.as_secs_f64()) as usize
+        (self.rate() * wait.as_secs_f64()) as usize
     }
 }
 
@@ -191,6 +245,7 @@ mod tests {
     use scree_base::Lane;
 
     use super::*;
+    use crate::bulk::Kind;
     use crate::outbox::{Outbox, length};
 
     /// A line with a queue before it, in steps of a millisecond.
@@ -259,6 +314,19 @@ mod tests {
         outbox.push("another".into(), 7);
         assert_eq!(stall(&mut outbox, 10_000), restart);
         assert_eq!(outbox.bulk_ahead_bytes(), 0);
+    }
+
+    #[test]
+    fn bulk_pauses_after_it_was_stuck_but_only_so_often() {
+        let stuck_at = [0, 400, 9000, 10_000].map(|ms| Instant::START + Duration::from_millis(ms));
+        let mut pacer = Pacer::default();
+        let admits = stuck_at.map(|now| {
+            pacer.restart().for_each(drop);
+            pacer.push(Load { flow: Lane::Bulk.into(), bytes: "part".into(), payload_bytes: 0, kind: Kind::Item });
+            pacer.back_off(now);
+            !pacer.admit(now, 0, true).is_empty()
+        });
+        assert_eq!(admits, [false, false, true, false]);
     }
 
     /// Corrupt relays can make any path look like a queue.

@@ -1,5 +1,7 @@
 //! Streams beside `main`, and in the other direction. Each has its own producers and readers, who judge it alone.
 
+use std::time::Duration;
+
 use rayon::prelude::*;
 use scree_base::{Instant, Lane, NodeId, Topology};
 use scree_faults::{Attack, Due, Fault, Layout, Links, Load, Members, Recipe, Shape, Workload};
@@ -121,6 +123,18 @@ fn greedy_bulk_either_way_adds_little_to_a_command_and_keeps_its_rate() {
     [20.0, 100.0].into_par_iter().for_each(|mbit_s| {
         assert_commands_pass::<ALONG>("along", mbit_s);
         assert_commands_pass::<AGAINST>("against", mbit_s);
+    });
+}
+
+/// Each node waits for a core before each of its turns, and the line is far wider than the load.
+#[test]
+fn bulk_does_not_take_hosts_that_stall_for_a_narrow_path() {
+    (1..=3).into_par_iter().for_each(|seed| {
+        let mut workload = star(20.0, 10.0, 20.0);
+        workload.add(0.0, Fault::Line { nodes: SITES.into(), mbit_s: None });
+        let options = Options { jitter: Duration::from_millis(50), ..Options::new(seed) };
+        let rate = saved_mbit_s(&play::<Beside<ALONG>>(workload, options), "along");
+        assert!(rate > 26.0 / 2.0, "seed {seed}: {rate} of 26 Mbit/s");
     });
 }
 
