@@ -93,7 +93,9 @@ impl Opener {
         thread::sleep(RETRY_GAP_MIN);
         insist(main, &mut None, |_| {
             let tenant = Tenant { identity: self.hosted.identity(), ..self.tenant.clone() };
-            tenant.open_on((self.lock_folders)(&tenant.config)?)?;
+            let [disk, anchor] = (self.lock_folders)(&tenant.config)?;
+            tenant.open_on([disk.clone(), anchor])?;
+            self.premises.exclusions.copy_to(disk)?;
             tracing::warn!("main's folders can be used again, and this endpoint starts again on them");
             Err(process::start_again())
         })

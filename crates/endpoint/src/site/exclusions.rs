@@ -19,7 +19,7 @@ use tokio_stream::{Stream, StreamExt};
 use super::case_exchange::{CaseExchange, CaseId, Update};
 use super::casebook::{Case, Casebook, Entry, Index, VOLUME_CASES_MAX, decode_case};
 use super::peers::{Gossip, Peers};
-use super::spare_casebook::SpareCasebook;
+use super::spare_casebook::{SpareCasebook, copy_missing};
 
 /// Beyond this many that wait for the clerk or for the disk, a conviction is dropped. A relay that goes on offending
 /// is convicted again.
@@ -101,6 +101,11 @@ impl Exclusions {
     /// For a case from the far end, whose evidence has been checked. Does not block.
     pub fn take_over(&self, case: Case) {
         self.inputs.try_send(Input::Case(case.into())).ok();
+    }
+
+    /// Gives another data folder the cases that it lacks, and returns once they are safe there.
+    pub fn copy_to(&self, disk: Arc<dyn Disk>) -> io::Result<()> {
+        copy_missing(&self.index(), &mut Casebook::open(disk, VOLUME_CASES_MAX, unix_s())?, &|| true)
     }
 
     pub(super) fn index(&self) -> Arc<Index> {

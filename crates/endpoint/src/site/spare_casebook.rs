@@ -66,7 +66,7 @@ fn open_or_begin(anchor: &Arc<dyn Disk>) -> io::Result<Casebook> {
 }
 
 /// Reads every volume of both.
-fn copy_missing(from: &Index, to: &mut Casebook, has_room: &dyn Fn() -> bool) -> io::Result<()> {
+pub fn copy_missing(from: &Index, to: &mut Casebook, has_room: &dyn Fn() -> bool) -> io::Result<()> {
     let entries = (0..to.index().volumes()).map(|number| to.index().volume(number)).flatten_ok();
     let mut known: HashSet<_> = entries.map_ok(|entry| id(&entry)).try_collect()?;
     for number in 0..from.volumes() {

@@ -1,7 +1,9 @@
 //! Each event has its effect. Nothing here is a test of speed: a fault can only set a lower bound on time.
 
+use std::fs;
 use std::time::Duration;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::{Value, json};
 
 use crate::rig::{MESSAGE_BYTES, Rig, eventually, state};
@@ -188,4 +190,30 @@ fn an_exclusion_and_its_evidence_outlast_a_power_cut() {
     rig.inject(json!({"do": "kill", "nodes": ["sender"], "unsynced": "lost"}));
     rig.inject(json!({"do": "start", "nodes": ["sender"], "disk": "kept"}));
     assert_eq!(first_case(), before);
+}
+
+#[test]
+fn evidence_that_is_found_without_mains_folder_goes_into_it_once_it_is_back() {
+    let mut topology = crate::rig::chain();
+    topology["streams"] = json!({"history": {"from": "sender"}});
+    let mut rig = Rig::start_on(topology);
+    let [config, log, data, away, own] =
+        ["config.toml", "log", "data", "away", "history"].map(|name| rig.dir().join("sender").join(name));
+    rig.inject(json!({"do": "kill", "nodes": ["sender"]}));
+    let (text, section) = (fs::read_to_string(&config).unwrap(), "[endpoint.streams.history]\n");
+    fs::write(config, text.replace(section, &format!("{section}data = \"history\"\n"))).unwrap();
+    fs::rename(data.join("stream-history"), own).unwrap();
+    fs::rename(&data, &away).and_then(|()| fs::write(&data, "no folder")).unwrap();
+    rig.inject(json!({"do": "start", "nodes": ["sender"], "disk": "kept"}));
+
+    let first_id = || Some(fs::read_to_string(&log).ok()?.split_once("evidence=\"")?.1.split_once('"')?.0.to_owned());
+    rig.inject(json!({"do": "corrupt", "relays": ["r0"], "as": {"kind": "cook", "one_in": 2}}));
+    eventually(|| {
+        rig.submit(1);
+        first_id().is_some()
+    });
+    renameat_with(CWD, &away, CWD, &data, RenameFlags::EXCHANGE).unwrap();
+    let (admin, id) = (rig.sender_admin(), first_id().unwrap());
+    eventually(|| admin.get("/exclusions").is_ok());
+    assert!(String::from_utf8(admin.get("/exclusions").unwrap()).unwrap().contains(&id));
 }
