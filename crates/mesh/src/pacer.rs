@@ -75,6 +75,7 @@ struct Path {
     /// The shortest wait in this cycle, and in the last.
     least: [Option<Duration>; 2],
     paused_at: Option<Instant>,
+    is_line_full: bool,
 }
 
 impl Pacer {
@@ -100,10 +101,15 @@ impl Pacer {
             && self.delivered_bytes >= (WASTE_DIVISOR * self.placed_bytes) as u64
     }
 
-    /// The parts have been recalled because they were stuck.
+    /// Whether pings show a queue on either end's line.
+    pub fn handle_line(&mut self, is_full: bool) {
+        self.path.is_line_full = is_full;
+    }
+
+    /// The parts have been recalled because they were stuck, so the rate is no longer known.
     pub fn back_off(&mut self, now: Instant) {
         if self.path.paused_at.is_none_or(|at| now - at >= PAUSE_GAP_MIN) {
-            (self.path.paused_at, self.path.rates) = (Some(now), self.path.rates.map(|rate| rate / 2.0));
+            (self.path.paused_at, self.path.rates) = (Some(now), Default::default());
         }
     }
 
@@ -218,10 +224,12 @@ impl Path {
         self.waits[0].saturating_sub(quickest.max(at_best_rate))
     }
 
-    /// What jitter adds to waits that meet no queue, as on a host that stalls.
+    /// What jitter adds to waits that meet no queue, as on a host that stalls. On a full line the router cuts its rate
+    /// round after round, which would pass for jitter.
     fn leeway(&self) -> Duration {
         let mut surprises = self.surprises;
-        QUEUE_JITTERS * *surprises.select_nth_unstable(JITTER_ROUNDS / 2).1
+        let jitter = *surprises.select_nth_unstable(JITTER_ROUNDS / 2).1;
+        if self.is_line_full { Duration::ZERO } else { QUEUE_JITTERS * jitter }
     }
 
     fn overdue_after(&self) -> Duration {
@@ -314,6 +322,19 @@ mod tests {
         outbox.push("another".into(), 7);
         assert_eq!(stall(&mut outbox, 10_000), restart);
         assert_eq!(outbox.bulk_ahead_bytes(), 0);
+    }
+
+    #[test]
+    fn waits_that_vary_by_themselves_widen_the_window_unless_a_line_is_full() {
+        let (mut path, mut now) = (Path::default(), Instant::START);
+        for ms in [20, 100, 140, 60].into_iter().cycle().take(JITTER_ROUNDS + 1) {
+            let admission = Admission { at: now, end: 0, flying_bytes: 100_000, is_limited: true };
+            now += Duration::from_millis(ms);
+            path.handle_arrival(now, &admission);
+        }
+        assert!(path.window_bytes(1.0) > 1_000_000);
+        path.is_line_full = true;
+        assert!(path.window_bytes(1.0) < 200_000);
     }
 
     #[test]

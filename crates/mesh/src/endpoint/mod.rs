@@ -344,6 +344,7 @@ impl Machine for MeshEndpoint {
             return self.slide.poll_output(now);
         }
         self.slide.poll_output(now).or_else(|| {
+            self.outbox.handle_line(self.router.line().is_full || self.fair_rate.far_line.is_full);
             self.outbox.pace(now, self.layer() == Layer::Fast);
             self.send_beacon(now);
             self.send_acks(now);
