@@ -44,7 +44,8 @@ member may restart. `scree status --stream main` now leaves such findings out.
 ## A site without `main`
 
 `main` now opens on a thread of its own like the others, which removed the second copy of that wiring. The site's exclusions and notes lie in its
-folders. If those cannot be used they are kept in memory, and the process starts again once they can. Moving them out of `main`'s folders would have
+folders. If those cannot be used they are kept in memory, and the process starts again once they can. That start dropped the evidence found meanwhile, which is now copied into the folder first. A crash before then still loses it.
+Moving them out of `main`'s folders would have
 changed what a backup and a replaced disk mean. A lock that another process holds, a later format and an old charter still stop the start.
 
 Only `main` hears of a takeover. Without it, a replaced machine would accept messages that are never saved, and take its successor's packets. The far
