@@ -19,10 +19,19 @@ pub struct Graph {
     /// By vertex.
     pub names: Vec<NodeId>,
     pub next_hops: Vec<Vec<Edge>>,
+    /// Those again, with their heads beside them, so that a search reads them in one sweep.
+    neighbours: Vec<Vec<Neighbour>>,
     /// By edge.
     pub head: Vec<Vertex>,
     /// By [`NodeId::index`].
     vertices: Vec<Option<u32>>,
+}
+
+#[derive(Debug)]
+struct Neighbour {
+    name: NodeId,
+    vertex: u32,
+    edge: u32,
 }
 
 /// For each vertex and edge of one graph, the same in another.
@@ -46,6 +55,8 @@ impl Graph {
             for (tail, head) in [(one, other), (other, one)] {
                 let (tail, head) = (graph.add(tail), graph.add(head));
                 graph.next_hops[tail].push(graph.head.len());
+                let (name, edge) = (graph.names[head], graph.head.len() as u32);
+                graph.neighbours[tail].push(Neighbour { name, vertex: head as u32, edge });
                 graph.head.push(head);
             }
         }
@@ -66,8 +77,8 @@ impl Graph {
 
     /// Next hops are in order of the neighbour's name.
     pub fn edge(&self, from: NodeId, to: NodeId) -> Option<Edge> {
-        let next_hops = &self.next_hops[self.vertex(from)?];
-        Some(next_hops[next_hops.binary_search_by_key(&to, |&edge| self.names[self.head[edge]]).ok()?])
+        let neighbours = &self.neighbours[self.vertex(from)?];
+        Some(neighbours[neighbours.binary_search_by_key(&to, |it| it.name).ok()?].edge as Edge)
     }
 
     /// The edges from the origin over these nodes, as far as the graph has them.
@@ -99,26 +110,47 @@ impl Graph {
     /// Dijkstra's search from the endpoint `root`. `price` is asked about edges that point toward the far end.
     ///
     /// Given the `guide` of a cheaper tree from the other endpoint, it works out only the path to there (A*).
-    pub fn tree(&self, root: Vertex, guide: Option<&Tree>, price: impl Fn(Edge) -> f64) -> Tree {
+    pub fn tree(&self, root: Vertex, guide: Option<&Tree>, price: impl FnMut(Edge) -> f64) -> Tree {
+        self.tree_over(|_| true, root, guide, price)
+    }
+
+    /// The same over only the edges that pass a test, which is to be much cheaper than their price.
+    pub fn tree_over(
+        &self,
+        is_usable: impl Fn(Edge) -> bool,
+        root: Vertex,
+        guide: Option<&Tree>,
+        mut price: impl FnMut(Edge) -> f64,
+    ) -> Tree {
         let mut tree = Tree { distance: vec![f64::INFINITY; self.names.len()], next: vec![None; self.names.len()] };
-        // Positive floats are ordered as their bits are.
-        let key = |vertex: Vertex, distance: f64| distance + guide.map_or(0.0, |guide| guide.distance[vertex]);
-        let (mut open, other_end) = (BinaryHeap::from([Reverse((key(root, 0.0).to_bits(), root))]), root ^ 1);
+        let rest = |vertex: Vertex| guide.map_or(0.0, |guide| guide.distance[vertex]);
+        // Positive floats are ordered as their bits are, and one integer is compared without a branch.
+        let entry = |vertex, distance: f64| u128::from((distance + rest(vertex)).to_bits()) << 64 | vertex as u128;
+        let (mut open, other_end) = (BinaryHeap::from([Reverse(entry(root, 0.0))]), root ^ 1);
         tree.distance[root] = 0.0;
-        while let Some(Reverse((bits, vertex))) = open.pop().filter(|top| guide.is_none() || top.0.1 != other_end) {
+        while let Some(Reverse(top)) = open.pop() {
+            let vertex = top as Vertex;
             let here = tree.distance[vertex];
-            if bits != key(vertex, here).to_bits() || vertex == other_end {
+            if vertex == other_end && guide.is_some() {
+                break;
+            } else if vertex == other_end || top != entry(vertex, here) {
                 continue;
             }
-            for &edge in &self.next_hops[vertex] {
-                let peer = self.head[edge];
-                if tree.distance[peer] > here
-                    && key(peer, 0.0).is_finite()
-                    && let distance = here + price(edge ^ root).max(0.0)
-                    && distance < tree.distance[peer]
-                {
-                    (tree.distance[peer], tree.next[peer]) = (distance, Some(edge ^ 1));
-                    open.push(Reverse((key(peer, distance).to_bits(), peer)));
+            for neighbours in self.neighbours[vertex].chunks(u64::BITS as usize) {
+                // No processor can predict these tests, so they are gathered as bits.
+                let is_open =
+                    |it: &Neighbour| is_usable(it.edge as Edge ^ root) & (tree.distance[it.vertex as Vertex] > here);
+                let mut places = neighbours.iter().rev().fold(0, |places, it| places << 1 | u64::from(is_open(it)));
+                while let Some(neighbour) = neighbours.get(places.trailing_zeros() as usize) {
+                    places &= places - 1;
+                    let (edge, peer) = (neighbour.edge as Edge, neighbour.vertex as Vertex);
+                    if rest(peer).is_finite()
+                        && let distance = here + price(edge ^ root).max(0.0)
+                        && distance < tree.distance[peer]
+                    {
+                        (tree.distance[peer], tree.next[peer]) = (distance, Some(edge ^ 1));
+                        open.push(Reverse(entry(peer, distance)));
+                    }
                 }
             }
         }
@@ -130,6 +162,7 @@ impl Graph {
         let vertex = self.vertices[name.index()].get_or_insert_with(|| {
             self.names.push(name);
             self.next_hops.push(Vec::new());
+            self.neighbours.push(Vec::new());
             self.names.len() as u32 - 1
         });
         *vertex as Vertex

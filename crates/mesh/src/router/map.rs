@@ -34,8 +34,9 @@ pub struct Map {
 impl Map {
     pub fn seek_quickest(&mut self) {
         if self.rtt > BLAME_RTT_MIN && self.now - self.quickest.0 > UPTIME_PRIOR {
-            let length = |edge| if self.reputation.is_up(edge) { self.delays.base(edge) } else { f64::INFINITY };
-            self.quickest = (self.now, self.graph.tree(GOAL, None, length).distance[ORIGIN]);
+            let tree =
+                self.graph.tree_over(|edge| self.reputation.is_up(edge), GOAL, None, |edge| self.delays.base(edge));
+            self.quickest = (self.now, tree.distance[ORIGIN]);
         }
     }
 
@@ -92,6 +93,9 @@ impl Map {
     /// before a steady queue shows a link's width. So there the stream is flooded, the more the less steady its delays
     /// are. A lone path still gets all that its window allows.
     fn load(&self, edge: Edge) -> f64 {
+        if self.delays.flying_bytes(edge) == 0.0 {
+            return 0.0;
+        }
         let unsteadiness = (self.delays.deviation / STALLING_DEVIATION).min(1.0);
         let share_bytes = if self.is_vast { VAST_LINK_RATE * self.rtt / unsteadiness } else { f64::INFINITY };
         self.delays.fill(edge).max(self.delays.flying_bytes(edge) / share_bytes)
