@@ -203,10 +203,10 @@ impl Trust {
                 relay.settled = if is_old { relay.evidence } else { relay.settled };
             }
         }
-        old.into_iter().for_each(|id| _ = self.runs.remove(&id));
-        self.runs.retain(|_, run| run.heard_at > 0.0 || run.sent_at > now - FLIGHT_MEMORY - memory);
+        let unheard = self.runs.iter().filter(|(_, run)| run.heard_at <= 0.0);
+        old.extend(unheard.filter(|(_, run)| run.sent_at <= now - FLIGHT_MEMORY - memory).map(|(&id, _)| id));
+        old.into_iter().for_each(|id| self.forget_run(id));
         self.lost_at.retain(|_, at| *at > now - memory);
-        self.latest.retain(|_, id| self.runs.contains_key(id));
 
         let kept = ((self.weighed_at - now) / STAKE_RTTS / self.rtt.max(RTT_FLOOR)).exp();
         self.relays.iter_mut().for_each(|relay| relay.stake *= kept);
@@ -220,6 +220,14 @@ impl Trust {
             relay.risk = -(1.0 - relay.doubt).ln();
             // A known traitor counts for more, since it teaches nothing either.
             relay.risk += prior_odds * (relay.risk - prior_odds.ln_1p()).max(0.0);
+        }
+    }
+
+    fn forget_run(&mut self, id: u64) {
+        let Some(run) = self.runs.remove(&id) else { return };
+        let relays = run.members.iter().map(|it| it.vertex).collect_vec();
+        if self.latest.get(&relays) == Some(&id) {
+            self.latest.remove(&relays);
         }
     }
 
