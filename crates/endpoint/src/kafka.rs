@@ -113,7 +113,7 @@ impl Gate {
     pub fn listen(&self, config: &Config) -> Result<Option<Port>> {
         let Some(KafkaConfig { listen, .. }) = config.endpoint()?.kafka else { return Ok(None) };
         let (Gate { listener, mut api, budget }, (front_end, opened)) = (self.clone(), oneshot::channel());
-        let threads = service::start(listen, ("Kafka clients", THREADS..=THREADS), listener, |listener| async move {
+        let threads = service::start(listen, ("Kafka clients", THREADS), listener, |listener| async move {
             let api = api.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());
             if let Some((api, kafka)) = api.zip(opened.await.ok()) {
                 serve(listener, kafka, api, budget).await;
@@ -156,7 +156,7 @@ async fn serve(
             api: api.clone(),
         });
         if client.has_seat() {
-            client.post.clone().spawn(front_end.clone().serve(client, visitor));
+            client.thread.clone().spawn(front_end.clone().serve(client, visitor));
         } else {
             visitor.note_refusal();
         }

@@ -30,7 +30,6 @@ mod stream;
 mod term;
 mod watch;
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -61,9 +60,9 @@ pub use self::watch::{
 };
 use crate::access::{Guests, for_admins};
 
-/// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two. With more
-/// than eight, the busiest producer's thread or the stream's lock is the limit.
-const CLIENT_THREADS: RangeInclusive<usize> = 2..=8;
+/// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two. More
+/// threads only cost cores, even at the top rate (`journal/cheaper-planning.md`).
+const CLIENT_THREADS: usize = 2;
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
 /// has tried to open its streams, and listens on all its addresses.
@@ -154,7 +153,7 @@ fn serve(
     }
 
     let for_operators = (papers.access.clone(), Guests::of_admin());
-    let _operators = service::start(endpoint.admin, ("operators", 1..=1), for_operators, |listener| {
+    let _operators = service::start(endpoint.admin, ("operators", 1), for_operators, |listener| {
         let (routes, hosted) = (admin::site::routes(hosted.clone(), papers.clone(), reloader), hosted.clone());
         async move {
             member::await_first_contact(&hosted).await;

@@ -23,13 +23,13 @@ use scree_base::NodeId;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::crew::{Crew, Post};
 use super::lobby::{Caller, Lobby};
 use super::visitors::Visitors;
-use super::{Access, Holder, Lease, Quota, Right, Rights};
+use super::{Access, Handles, Holder, Lease, Quota, Right, Rights};
 
 const HANDSHAKES_MAX: usize = 1024;
 /// What the API leaves to the log, the links, the handshakes and the admin address, unless that is over half of all.
@@ -82,7 +82,8 @@ pub(crate) struct Client {
     pub holder: Holder,
     /// Is woken if its pass is withdrawn.
     task: Option<Arc<AtomicWaker>>,
-    pub post: Post,
+    /// The one that hears its socket, and is to serve it.
+    pub thread: Handle,
     /// Set by each read that brings something.
     pub is_heard: Arc<AtomicBool>,
     /// The most that TLS holds for it.
@@ -112,10 +113,10 @@ impl GuardedListener {
         listener: TcpListener,
         access: Option<Arc<Access>>,
         guests: Guests,
-        crew: Arc<Crew>,
+        threads: Handles,
     ) -> io::Result<GuardedListener> {
         let (address, (admitted, clients)) = (listener.local_addr()?, mpsc::channel(1));
-        tokio::spawn(run_listener(listener, access, guests, crew, admitted.clone()));
+        tokio::spawn(run_listener(listener, access, guests, threads, admitted.clone()));
         Ok(GuardedListener { address, clients, admitted })
     }
 
@@ -192,7 +193,7 @@ async fn run_listener(
     mut listener: TcpListener,
     access: Option<Arc<Access>>,
     guests: Guests,
-    crew: Arc<Crew>,
+    threads: Handles,
     admitted: mpsc::Sender<Client>,
 ) {
     let (mut handshakes, mut quiet_until) = (JoinSet::new(), Instant::now());
@@ -202,7 +203,7 @@ async fn run_listener(
         tokio::select! {
             (stream, from) = Listener::accept(&mut listener) => {
                 let has_greeted = Arc::new(AtomicBool::new(false));
-                let admission = Client::admit(stream, crew.draw(), access.clone(), guests.clone(), has_greeted.clone());
+                let admission = Client::admit(stream, threads.draw(), access.clone(), guests.clone(), has_greeted.clone());
                 let handshake = handshakes.spawn(async move { (from, admission.await) });
                 if lobby.enter(Caller { from: from.ip(), has_greeted, handshake }) {
                     // The one that made way has yet to close its socket.
@@ -231,14 +232,14 @@ impl Client {
     /// It needs no seat, since it has no socket. It is served on the caller's thread.
     pub fn in_memory(pipe: DuplexStream, from: SocketAddr, rights: Rights, holder: Holder) -> Client {
         let (stream, refusals, (is_heard, refusal)) = (Box::pin(pipe), Quota::new(0), Default::default());
-        let (seat, post, turn) = (Some(refusals.empty_lease(&holder)), Post::here(), (0, TURN_BYTES));
+        let (seat, thread, turn) = (Some(refusals.empty_lease(&holder)), Handle::current(), (0, TURN_BYTES));
         Client {
             stream,
             rights,
             holder,
             task: None,
             from,
-            post,
+            thread,
             is_heard,
             tls_bytes: 0,
             submit_bytes_max: None,
@@ -265,13 +266,13 @@ impl Client {
 
     async fn admit(
         stream: TcpStream,
-        post: Post,
+        thread: Handle,
         access: Option<Arc<Access>>,
         guests: Guests,
         has_greeted: Arc<AtomicBool>,
     ) -> Result<Client> {
         let stream = {
-            let _context = post.usual_thread().enter();
+            let _context = thread.enter();
             TcpStream::from_std(stream.into_std()?)?
         };
         let from = stream.peer_addr()?;
@@ -300,7 +301,7 @@ impl Client {
             rights,
             holder,
             task: None,
-            post,
+            thread,
             is_heard,
             tls_bytes,
             submit_bytes_max: None,

@@ -1,6 +1,5 @@
 //! Who may use an endpoint's API and admin address: mutual TLS, with the rights written in the client's certificate.
 
-mod crew;
 mod forms;
 mod listener;
 mod lobby;

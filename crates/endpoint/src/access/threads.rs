@@ -1,27 +1,22 @@
 //! The threads behind one address.
 //!
-//! Each connection is on one of them with all its calls. A request takes a few microseconds, so threads that share
+//! Each connection stays on one of them with all its calls. A request takes a few microseconds, so threads that share
 //! their tasks spend more on waking each other than on the work.
 
 use std::io;
 use std::num::NonZero;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use rand::seq::IndexedRandom;
 use tokio::runtime::{Builder, Handle, Runtime};
-
-use super::crew::Crew;
 
 /// Ten thousand producers then return within a few seconds of a failover.
 const HANDSHAKE_THREADS_MAX: usize = 8;
-/// The disks, the mesh and its links need the others.
-const CORES_PER_THREAD: usize = 2;
 
 /// They end when this is dropped.
 pub(crate) struct Threads {
     serving: Vec<Runtime>,
-    pub crew: Arc<Crew>,
     /// A crowd's handshakes take seconds, for which those who are in must not wait.
     handshakes: Option<Runtime>,
 }
@@ -31,16 +26,11 @@ pub(crate) struct Threads {
 pub(crate) struct Handles(pub Arc<[Handle]>);
 
 impl Threads {
-    /// Their number goes by the machine's size, within `counts`. Half of them are a reserve, if that leaves the least.
-    pub fn start(name: &str, counts: RangeInclusive<usize>, has_handshakes: bool) -> io::Result<Threads> {
-        let spare_cores = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(CORES_PER_THREAD);
+    pub fn start(name: &str, count: usize, has_handshakes: bool) -> io::Result<Threads> {
+        let spare_cores = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2);
         let handshakes = has_handshakes.then(|| start_runtime("handshakes", spare_cores.min(HANDSHAKE_THREADS_MAX)));
-        let (least, most) = counts.into_inner();
-        let usual = least.max(spare_cores.min(most) / 2);
-        let count = spare_cores.clamp(least, most) / usual * usual;
-        let serving: Vec<_> = (0..count).map(|_| start_runtime(name, 1)).collect::<io::Result<_>>()?;
-        let crew = Crew::new(serving.iter().map(|runtime| runtime.handle().clone()).collect(), usual);
-        Ok(Threads { serving, crew, handshakes: handshakes.transpose()? })
+        let serving = (0..count).map(|_| start_runtime(name, 1)).collect::<io::Result<_>>()?;
+        Ok(Threads { serving, handshakes: handshakes.transpose()? })
     }
 
     pub fn first(&self) -> &Handle {
@@ -52,7 +42,7 @@ impl Threads {
     }
 
     pub fn handles(&self) -> Handles {
-        Handles(self.crew.threads().into())
+        Handles(self.serving.iter().map(|runtime| runtime.handle().clone()).collect())
     }
 }
 
@@ -61,4 +51,11 @@ fn start_runtime(name: &str, count: usize) -> io::Result<Runtime> {
     let (name, started) = (name.to_owned(), AtomicUsize::new(0));
     let next_name = move || if started.fetch_add(1, Ordering::Relaxed) < count { &name } else { "blocking" }.to_owned();
     Builder::new_multi_thread().worker_threads(count).thread_name_fn(next_name).enable_all().build()
+}
+
+impl Handles {
+    /// Not in turn, since a client that opens two connections would then always get the same for its busy one.
+    pub fn draw(&self) -> Handle {
+        self.0.choose(&mut rand::rng()).expect("there is a thread").clone()
+    }
 }

@@ -45,7 +45,6 @@ pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: 
         (client.rights.clone(), client.is_heard.clone(), client.submit_bytes_max);
     let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
     client.lengthen_turns((window_bytes / CALLS_PER_WINDOW) as usize);
-    let post = client.post.clone();
     let (reader, writer) = tokio::io::split(client);
     let (admission, mut tickets) = AdmissionControl::new(reader, allowance.clone(), pace);
     let handshake = h2::server::Builder::new()
@@ -81,7 +80,7 @@ pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: 
                 submit_bytes_max,
                 leases,
             };
-            post.spawn(call.run(strip(request)?, reply));
+            tokio::spawn(call.run(strip(request)?, reply));
         }
     };
     tokio::select! {

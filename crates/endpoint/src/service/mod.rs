@@ -9,7 +9,6 @@ mod refusal;
 mod requests;
 
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -28,7 +27,7 @@ const BACKLOG: i32 = 1 << 15;
 /// Serves on threads of its own.
 pub fn start<F: Future<Output: Send> + Send + 'static>(
     address: SocketAddr,
-    (callers, threads): (&str, RangeInclusive<usize>),
+    (callers, threads): (&str, usize),
     (access, guests): (Option<Arc<Access>>, Guests),
     serve: impl FnOnce(GuardedListener) -> F,
 ) -> Result<Threads> {
@@ -41,7 +40,7 @@ pub fn start<F: Future<Output: Send> + Send + 'static>(
         TcpListener::from_std(listener)?,
         access,
         guests,
-        threads.crew.clone(),
+        threads.handles(),
     )?));
     Ok(threads)
 }
@@ -52,6 +51,6 @@ pub async fn grpc(mut clients: GuardedListener, api: Routes, budget: Arc<Budget>
         let client = clients.next().await;
         let allowance = Allowance::new(budget.clone(), client.holder.clone());
         let pace = paces.of(&client.holder);
-        client.post.clone().spawn(connection::serve(client, api.clone(), allowance, pace));
+        client.thread.clone().spawn(connection::serve(client, api.clone(), allowance, pace));
     }
 }
