@@ -47,6 +47,18 @@ pub struct Tree {
     next: Vec<Option<Edge>>,
 }
 
+/// Dijkstra's search from an endpoint. The caller offers the edges of each vertex that it advances to.
+///
+/// Given the `guide` of a cheaper tree from the other endpoint, it works out only the path to there (A*).
+pub struct Sweep<'a> {
+    pub tree: Tree,
+    guide: Option<&'a Tree>,
+    other_end: Vertex,
+    open: BinaryHeap<Reverse<u128>>,
+    /// The distance of the vertex in hand.
+    here: f64,
+}
+
 impl Graph {
     pub fn new(ends: [NodeId; 2], links: impl IntoIterator<Item = (NodeId, NodeId)>) -> Graph {
         let mut graph = Graph::default();
@@ -107,11 +119,9 @@ impl Graph {
         Renumbering { vertices: self.names.iter().map(|&name| other.vertex(name)).collect(), edges }
     }
 
-    /// Dijkstra's search from the endpoint `root`. `price` is asked about edges that point toward the far end.
-    ///
-    /// Given the `guide` of a cheaper tree from the other endpoint, it works out only the path to there (A*).
-    pub fn tree(&self, root: Vertex, guide: Option<&Tree>, price: impl FnMut(Edge) -> f64) -> Tree {
-        self.tree_over(|_| true, root, guide, price)
+    /// The cheapest ways from the endpoint `root`. `price` is asked about edges that point toward the far end.
+    pub fn tree(&self, root: Vertex, price: impl FnMut(Edge) -> f64) -> Tree {
+        self.tree_over(|_| true, root, price)
     }
 
     /// The same over only the edges that pass a test, which is to be much cheaper than their price.
@@ -119,42 +129,28 @@ impl Graph {
         &self,
         is_usable: impl Fn(Edge) -> bool,
         root: Vertex,
-        guide: Option<&Tree>,
         mut price: impl FnMut(Edge) -> f64,
     ) -> Tree {
-        let mut tree = Tree { distance: vec![f64::INFINITY; self.names.len()], next: vec![None; self.names.len()] };
-        let rest = |vertex: Vertex| guide.map_or(0.0, |guide| guide.distance[vertex]);
-        // Positive floats are ordered as their bits are, and one integer is compared without a branch.
-        let entry = |vertex, distance: f64| u128::from((distance + rest(vertex)).to_bits()) << 64 | vertex as u128;
-        let (mut open, other_end) = (BinaryHeap::from([Reverse(entry(root, 0.0))]), root ^ 1);
-        tree.distance[root] = 0.0;
-        while let Some(Reverse(top)) = open.pop() {
-            let vertex = top as Vertex;
-            let here = tree.distance[vertex];
-            if vertex == other_end && guide.is_some() {
-                break;
-            } else if vertex == other_end || top != entry(vertex, here) {
-                continue;
-            }
-            for neighbours in self.neighbours[vertex].chunks(u64::BITS as usize) {
-                // No processor can predict these tests, so they are gathered as bits.
-                let is_open =
-                    |it: &Neighbour| is_usable(it.edge as Edge ^ root) & (tree.distance[it.vertex as Vertex] > here);
-                let mut places = neighbours.iter().rev().fold(0, |places, it| places << 1 | u64::from(is_open(it)));
-                while let Some(neighbour) = neighbours.get(places.trailing_zeros() as usize) {
-                    places &= places - 1;
-                    let (edge, peer) = (neighbour.edge as Edge, neighbour.vertex as Vertex);
-                    if rest(peer).is_finite()
-                        && let distance = here + price(edge ^ root).max(0.0)
-                        && distance < tree.distance[peer]
-                    {
-                        (tree.distance[peer], tree.next[peer]) = (distance, Some(edge ^ 1));
-                        open.push(Reverse(entry(peer, distance)));
-                    }
-                }
+        let (mut sweep, mut steps) = (Sweep::new(self, root, None), Vec::new());
+        while let Some(vertex) = sweep.advance() {
+            steps.clear();
+            self.select_steps(vertex, &mut steps, |edge, peer| is_usable(edge ^ root) & sweep.is_nearer(peer, 0.0));
+            steps.iter().for_each(|&(edge, peer)| sweep.offer(edge, peer, price(edge ^ root)));
+        }
+        sweep.tree
+    }
+
+    /// Adds the vertex's edges that pass a test, each with its head. No processor could predict that, so it takes no branch.
+    pub fn select_steps(&self, vertex: Vertex, steps: &mut Vec<(Edge, Vertex)>, test: impl Fn(Edge, Vertex) -> bool) {
+        let step = |it: &Neighbour| (it.edge as Edge, it.vertex as Vertex);
+        for neighbours in self.neighbours[vertex].chunks(u64::BITS as usize) {
+            let passes = neighbours.iter().map(step).map(|(edge, peer)| u64::from(test(edge, peer)));
+            let mut places = passes.rfold(0, |places, passes| places << 1 | passes);
+            while let Some(neighbour) = neighbours.get(places.trailing_zeros() as usize) {
+                steps.push(step(neighbour));
+                places &= places - 1;
             }
         }
-        tree
     }
 
     fn add(&mut self, name: NodeId) -> Vertex {
@@ -166,6 +162,53 @@ impl Graph {
             self.names.len() as u32 - 1
         });
         *vertex as Vertex
+    }
+}
+
+impl<'a> Sweep<'a> {
+    pub fn new(graph: &Graph, root: Vertex, guide: Option<&'a Tree>) -> Sweep<'a> {
+        let tree = Tree { distance: vec![f64::INFINITY; graph.names.len()], next: vec![None; graph.names.len()] };
+        let mut sweep = Sweep { tree, guide, other_end: root ^ 1, open: BinaryHeap::new(), here: 0.0 };
+        sweep.tree.distance[root] = 0.0;
+        sweep.open.push(sweep.entry(root));
+        sweep
+    }
+
+    pub fn advance(&mut self) -> Option<Vertex> {
+        loop {
+            let top = self.open.pop()?;
+            let vertex = top.0 as Vertex;
+            if vertex == self.other_end && self.guide.is_some() {
+                return None;
+            } else if vertex != self.other_end && top == self.entry(vertex) {
+                self.here = self.tree.distance[vertex];
+                return Some(vertex);
+            }
+        }
+    }
+
+    /// Whether an edge of this price would bring that vertex nearer.
+    #[inline]
+    pub fn is_nearer(&self, peer: Vertex, price: f64) -> bool {
+        self.here + price < self.tree.distance[peer]
+    }
+
+    #[inline]
+    pub fn offer(&mut self, edge: Edge, peer: Vertex, price: f64) {
+        let price = price.max(0.0);
+        if self.is_nearer(peer, price) && self.rest(peer).is_finite() {
+            (self.tree.distance[peer], self.tree.next[peer]) = (self.here + price, Some(edge ^ 1));
+            self.open.push(self.entry(peer));
+        }
+    }
+
+    fn rest(&self, vertex: Vertex) -> f64 {
+        self.guide.map_or(0.0, |guide| guide.distance[vertex])
+    }
+
+    /// Positive floats are ordered as their bits are, and one integer is compared without a branch.
+    fn entry(&self, vertex: Vertex) -> Reverse<u128> {
+        Reverse(u128::from((self.tree.distance[vertex] + self.rest(vertex)).to_bits()) << 64 | vertex as u128)
     }
 }
 

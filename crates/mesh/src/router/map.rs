@@ -34,8 +34,7 @@ pub struct Map {
 impl Map {
     pub fn seek_quickest(&mut self) {
         if self.rtt > BLAME_RTT_MIN && self.now - self.quickest.0 > UPTIME_PRIOR {
-            let tree =
-                self.graph.tree_over(|edge| self.reputation.is_up(edge), GOAL, None, |edge| self.delays.base(edge));
+            let tree = self.graph.tree_over(|edge| self.reputation.is_up(edge), GOAL, |edge| self.delays.base(edge));
             self.quickest = (self.now, tree.distance[ORIGIN]);
         }
     }

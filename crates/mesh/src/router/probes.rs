@@ -72,7 +72,7 @@ impl Probes {
         self.visited_at = map.now;
         is_due.then(|| {
             self.tried_at[door] = map.now;
-            let mut path = graph.tree(ORIGIN, None, |edge| map.price_if_up(edge)).path_to(graph, graph.tail(door));
+            let mut path = graph.tree(ORIGIN, |edge| map.price_if_up(edge)).path_to(graph, graph.tail(door));
             path.push(door);
             graph.is_path(&path).then_some(path)
         })?
@@ -107,7 +107,7 @@ impl Probes {
     /// News is worth more the older the last is, and the nearer a path over the link would come to the best.
     fn survey(&mut self, map: &Map) {
         let (graph, quotes) = (&map.graph, &self.quotes);
-        self.trees = [ORIGIN, GOAL].map(|root| graph.tree(root, None, |edge| quotes[edge].price));
+        self.trees = [ORIGIN, GOAL].map(|root| graph.tree(root, |edge| quotes[edge].price));
         let [from, to] = &self.trees;
         let worth = |edge: Edge| {
             let through = from.distance[graph.tail(edge)] + quotes[edge].best_price + to.distance[graph.head[edge]];

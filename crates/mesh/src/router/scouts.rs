@@ -100,7 +100,7 @@ impl Scouts {
 
     /// A relay is worth a scout by the doubt that it would lift, and by the chance that it does.
     fn survey(&mut self, map: &Map, rng: &mut impl Rng) {
-        self.trees = [ORIGIN, GOAL].map(|root| map.graph.tree(root, None, |edge| cost(map, edge)));
+        self.trees = [ORIGIN, GOAL].map(|root| map.graph.tree(root, |edge| cost(map, edge)));
         let [from, to] = &self.trees;
         let worths = (GOAL + 1..map.graph.names.len()).filter(|&vertex| !map.trust.is_staked(vertex)).map(|vertex| {
             let chance = (to.distance[ORIGIN] - from.distance[vertex] - to.distance[vertex]).exp();

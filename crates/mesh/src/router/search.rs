@@ -194,7 +194,7 @@ impl Search {
     /// From the origin, over the links that trials have crossed.
     fn crossed(&self, map: &Map) -> Tree {
         let weight = |record: &Record| if record.was_crossed { record.weight } else { f64::INFINITY };
-        map.graph.tree(ORIGIN, None, |edge| weight(&self.records[edge & !1]))
+        map.graph.tree(ORIGIN, |edge| weight(&self.records[edge & !1]))
     }
 
     fn longest_trails(&self, map: &Map) -> Vec<Vec<Edge>> {
@@ -258,7 +258,7 @@ impl Search {
 }
 
 fn downhill_tree(map: &Map, cost: impl Fn(Edge) -> f64) -> Tree {
-    let mut tree = map.graph.tree(GOAL, None, cost);
+    let mut tree = map.graph.tree(GOAL, cost);
     tree.distance[ORIGIN] = f64::INFINITY;
     tree
 }

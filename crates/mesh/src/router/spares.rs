@@ -87,5 +87,5 @@ fn draw(map: &Map, avoided: &[NodeId], rng: &mut impl Rng) -> Vec<Edge> {
         };
         links * rng.borrow_mut().random::<f64>()
     };
-    graph.tree(ORIGIN, None, price).path_to(graph, GOAL)
+    graph.tree(ORIGIN, price).path_to(graph, GOAL)
 }
