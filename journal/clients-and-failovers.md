@@ -6,6 +6,8 @@ The first now has four threads, and eight under strain. The commits are as they 
 
 ## The clients' threads
 
+The choice below gained nothing when it was measured, and [was taken back](cheaper-planning.md).
+
 They were 70% busy, with some 20,000 requests and 28,000 answers a second, which come in bursts. The profile is flat: a third is the kernel's, a sixth hashing and copying, and all under the stream's lock is 18%.
 
 | option | verdict |

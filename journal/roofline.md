@@ -56,7 +56,7 @@ The audit's own figure is up to 2 cores higher on such short runs of `corvane`, 
 
 | figure | what the hardware allows | measured | in the way |
 |---|---|---|---|
-| The endpoints' share of `field`'s median | 0.4 ms | 10 ms, with two threads for clients | Clients' queues 4.3, [since given more threads](clients-and-failovers.md#the-clients-threads). [Three rounds of syncs](clients-and-failovers.md#the-commits) 3.5. Gathering 1.3, which is half of the packets' gap. Hand-offs and the receipt's check 1.0 |
+| The endpoints' share of `field`'s median | 0.4 ms | 10 ms, with two threads for clients | Clients' queues 4.3, [which more threads did not shorten](cheaper-planning.md). [Three rounds of syncs](clients-and-failovers.md#the-commits) 3.5. Gathering 1.3, which is half of the packets' gap. Hand-offs and the receipt's check 1.0 |
 | The lines' share | 0.15 ms | 6.8 ms, of which up to 3 were [the rig's](clients-and-failovers.md#the-lines) | A relay waits for 60 KB, and parity leaves in a burst. Smaller packets cost the relays' cores |
 | The top rate | 530,000 a second on 32 cores, at today's cost of a message | 348,000, and 354,000 on 21 cores in the simulator's model of that machine | There three threads are full together: the receiver's links, and the sender's links and mesh thread. On the last, searches for lanes are 42% of the ends' mesh work and sealing 7% without its signatures. 600,000 needs links on several threads, and cheaper hops |
 | `corvane` at 4,000 a second | | 5.6 cores | Relays take 3.5 |

@@ -67,7 +67,7 @@ Cells are the median and the p99 in ms, on seeds 53201, 53202 and 53203. No run 
 The machine's host took up to an eighth of its cores during the runs in brackets, so they flatter the new build.
 
 Single runs of aafa2052, which has the same product code, had these p99s on seeds 53131 to 53135: `leak` 147, `corvane` 61 on 13.0 cores, `drip` 213, `blackout` 146, and `failover` 258 with a longest wait of 404.
-**`ceiling` saved 325,000 a second there, against 409,000 to 432,000 with the old router.** The host took a little time from that run, and the loss was not traced.
+**`ceiling` saved 325,000 a second there, against 409,000 to 432,000 with the old router.** The host took a little time from that run, and [later runs showed no loss](cheaper-planning.md).
 
 | stage of `nursery` at aafa2052, seed 78003 | limit | median | 90% | slowest |
 |---|---|---|---|---|
@@ -88,6 +88,6 @@ Rows that join stages add up their figures. The p99 of that run was 116 ms, or 3
 **What stands in the way.** The slowest messages now wait for a packet, and the sender's mesh thread is 81% busy, so planning is the first suspect. Proved paths are 12 ms longer there and back than the shortest honest one, and the lines take 6.
 The busy relays compute for 6% of their time, are in the kernel for 2%, wait for a core for 3% and idle for the rest.
 
-**More threads for the clients gained nothing here.** With eight, the way to the sender's queue still takes 3 to 4 ms, and they take 1.85 cores where two took 1.4. So that wait is probably in the lab's own clients, and the spreading should be reviewed.
+**More threads for the clients gained nothing here.** With eight, the way to the sender's queue still takes 3 to 4 ms, and they take 1.85 cores where two took 1.4. So that wait is probably in the lab's own clients, and [the further threads are gone](cheaper-planning.md).
 
 Two other visits are not in these tables. In one the host took a quarter of the cores throughout, and `field` had a p99 of 359 ms. The other timed the router before its mends: `turncoat` had 519, `bait` 396, and `corvane` 451 after a stall of the host.
