@@ -1,6 +1,6 @@
 # Cheaper planning, and where the cores had gone
 
-**Summary.** The router's code takes 30% less time under `nursery` and 40% less at the top rate, with the same decisions. The clients are back on two threads.
+**Summary.** The router's code takes 30% less time under `nursery` and 35% less at the top rate, with the same decisions. The clients are back on two threads.
 The top rate had not fallen: that was one disturbed run. **The targets of 600,000 a second and of 9 cores for `field` are still missed.**
 
 ## What was wrong
@@ -20,6 +20,7 @@ The top rate had not fallen: that was one disturbed run. **The targets of 600,00
 
 **The relays' share** is not the steady work of the new router. Over the simulated transports, on one seed of `field`, it makes 12% more hand-overs, 1% more connections and 11% fewer frames.
 The real run above had a stall of 0.27 s, and a stall brings a flood and trials.
+On a crowded machine, `nursery` had 231 light relays on 1.5 cores in a run that kept up, and 467 on 3.2 in one that fell 1.7 s behind. So I take the stalls for the cause, and did not trace it further.
 
 ## The searches
 
