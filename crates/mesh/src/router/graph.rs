@@ -19,10 +19,19 @@ pub struct Graph {
     /// By vertex.
     pub names: Vec<NodeId>,
     pub next_hops: Vec<Vec<Edge>>,
+    /// Those again, with their heads beside them, so that a search reads them in one sweep.
+    neighbours: Vec<Vec<Neighbour>>,
     /// By edge.
     pub head: Vec<Vertex>,
     /// By [`NodeId::index`].
     vertices: Vec<Option<u32>>,
+}
+
+#[derive(Debug)]
+struct Neighbour {
+    name: NodeId,
+    vertex: u32,
+    edge: u32,
 }
 
 /// For each vertex and edge of one graph, the same in another.
@@ -38,6 +47,18 @@ pub struct Tree {
     next: Vec<Option<Edge>>,
 }
 
+/// Dijkstra's search from an endpoint. The caller offers the edges of each vertex that it advances to.
+///
+/// Given the `guide` of a cheaper tree from the other endpoint, it works out only the path to there (A*).
+pub struct Sweep<'a> {
+    pub tree: Tree,
+    guide: Option<&'a Tree>,
+    other_end: Vertex,
+    open: BinaryHeap<Reverse<u128>>,
+    /// The distance of the vertex in hand.
+    here: f64,
+}
+
 impl Graph {
     pub fn new(ends: [NodeId; 2], links: impl IntoIterator<Item = (NodeId, NodeId)>) -> Graph {
         let mut graph = Graph::default();
@@ -46,6 +67,8 @@ impl Graph {
             for (tail, head) in [(one, other), (other, one)] {
                 let (tail, head) = (graph.add(tail), graph.add(head));
                 graph.next_hops[tail].push(graph.head.len());
+                let (name, edge) = (graph.names[head], graph.head.len() as u32);
+                graph.neighbours[tail].push(Neighbour { name, vertex: head as u32, edge });
                 graph.head.push(head);
             }
         }
@@ -66,8 +89,8 @@ impl Graph {
 
     /// Next hops are in order of the neighbour's name.
     pub fn edge(&self, from: NodeId, to: NodeId) -> Option<Edge> {
-        let next_hops = &self.next_hops[self.vertex(from)?];
-        Some(next_hops[next_hops.binary_search_by_key(&to, |&edge| self.names[self.head[edge]]).ok()?])
+        let neighbours = &self.neighbours[self.vertex(from)?];
+        Some(neighbours[neighbours.binary_search_by_key(&to, |it| it.name).ok()?].edge as Edge)
     }
 
     /// The edges from the origin over these nodes, as far as the graph has them.
@@ -96,33 +119,38 @@ impl Graph {
         Renumbering { vertices: self.names.iter().map(|&name| other.vertex(name)).collect(), edges }
     }
 
-    /// Dijkstra's search from the endpoint `root`. `price` is asked about edges that point toward the far end.
-    ///
-    /// Given the `guide` of a cheaper tree from the other endpoint, it works out only the path to there (A*).
-    pub fn tree(&self, root: Vertex, guide: Option<&Tree>, price: impl Fn(Edge) -> f64) -> Tree {
-        let mut tree = Tree { distance: vec![f64::INFINITY; self.names.len()], next: vec![None; self.names.len()] };
-        // Positive floats are ordered as their bits are.
-        let key = |vertex: Vertex, distance: f64| distance + guide.map_or(0.0, |guide| guide.distance[vertex]);
-        let (mut open, other_end) = (BinaryHeap::from([Reverse((key(root, 0.0).to_bits(), root))]), root ^ 1);
-        tree.distance[root] = 0.0;
-        while let Some(Reverse((bits, vertex))) = open.pop().filter(|top| guide.is_none() || top.0.1 != other_end) {
-            let here = tree.distance[vertex];
-            if bits != key(vertex, here).to_bits() || vertex == other_end {
-                continue;
-            }
-            for &edge in &self.next_hops[vertex] {
-                let peer = self.head[edge];
-                if tree.distance[peer] > here
-                    && key(peer, 0.0).is_finite()
-                    && let distance = here + price(edge ^ root).max(0.0)
-                    && distance < tree.distance[peer]
-                {
-                    (tree.distance[peer], tree.next[peer]) = (distance, Some(edge ^ 1));
-                    open.push(Reverse((key(peer, distance).to_bits(), peer)));
-                }
+    /// The cheapest ways from the endpoint `root`. `price` is asked about edges that point toward the far end.
+    pub fn tree(&self, root: Vertex, price: impl FnMut(Edge) -> f64) -> Tree {
+        self.tree_over(|_| true, root, price)
+    }
+
+    /// The same over only the edges that pass a test, which is to be much cheaper than their price.
+    pub fn tree_over(
+        &self,
+        is_usable: impl Fn(Edge) -> bool,
+        root: Vertex,
+        mut price: impl FnMut(Edge) -> f64,
+    ) -> Tree {
+        let (mut sweep, mut steps) = (Sweep::new(self, root, None), Vec::new());
+        while let Some(vertex) = sweep.advance() {
+            steps.clear();
+            self.select_steps(vertex, &mut steps, |edge, peer| is_usable(edge ^ root) & sweep.is_nearer(peer, 0.0));
+            steps.iter().for_each(|&(edge, peer)| sweep.offer(edge, peer, price(edge ^ root)));
+        }
+        sweep.tree
+    }
+
+    /// Adds the vertex's edges that pass a test, each with its head. No processor could predict that, so it takes no branch.
+    pub fn select_steps(&self, vertex: Vertex, steps: &mut Vec<(Edge, Vertex)>, test: impl Fn(Edge, Vertex) -> bool) {
+        let step = |it: &Neighbour| (it.edge as Edge, it.vertex as Vertex);
+        for neighbours in self.neighbours[vertex].chunks(u64::BITS as usize) {
+            let passes = neighbours.iter().map(step).map(|(edge, peer)| u64::from(test(edge, peer)));
+            let mut places = passes.rfold(0, |places, passes| places << 1 | passes);
+            while let Some(neighbour) = neighbours.get(places.trailing_zeros() as usize) {
+                steps.push(step(neighbour));
+                places &= places - 1;
             }
         }
-        tree
     }
 
     fn add(&mut self, name: NodeId) -> Vertex {
@@ -130,9 +158,57 @@ impl Graph {
         let vertex = self.vertices[name.index()].get_or_insert_with(|| {
             self.names.push(name);
             self.next_hops.push(Vec::new());
+            self.neighbours.push(Vec::new());
             self.names.len() as u32 - 1
         });
         *vertex as Vertex
+    }
+}
+
+impl<'a> Sweep<'a> {
+    pub fn new(graph: &Graph, root: Vertex, guide: Option<&'a Tree>) -> Sweep<'a> {
+        let tree = Tree { distance: vec![f64::INFINITY; graph.names.len()], next: vec![None; graph.names.len()] };
+        let mut sweep = Sweep { tree, guide, other_end: root ^ 1, open: BinaryHeap::new(), here: 0.0 };
+        sweep.tree.distance[root] = 0.0;
+        sweep.open.push(sweep.entry(root));
+        sweep
+    }
+
+    pub fn advance(&mut self) -> Option<Vertex> {
+        loop {
+            let top = self.open.pop()?;
+            let vertex = top.0 as Vertex;
+            if vertex == self.other_end && self.guide.is_some() {
+                return None;
+            } else if vertex != self.other_end && top == self.entry(vertex) {
+                self.here = self.tree.distance[vertex];
+                return Some(vertex);
+            }
+        }
+    }
+
+    /// Whether an edge of this price would bring that vertex nearer.
+    #[inline]
+    pub fn is_nearer(&self, peer: Vertex, price: f64) -> bool {
+        self.here + price < self.tree.distance[peer]
+    }
+
+    #[inline]
+    pub fn offer(&mut self, edge: Edge, peer: Vertex, price: f64) {
+        let price = price.max(0.0);
+        if self.is_nearer(peer, price) && self.rest(peer).is_finite() {
+            (self.tree.distance[peer], self.tree.next[peer]) = (self.here + price, Some(edge ^ 1));
+            self.open.push(self.entry(peer));
+        }
+    }
+
+    fn rest(&self, vertex: Vertex) -> f64 {
+        self.guide.map_or(0.0, |guide| guide.distance[vertex])
+    }
+
+    /// Positive floats are ordered as their bits are, and one integer is compared without a branch.
+    fn entry(&self, vertex: Vertex) -> Reverse<u128> {
+        Reverse(u128::from((self.tree.distance[vertex] + self.rest(vertex)).to_bits()) << 64 | vertex as u128)
     }
 }
 
