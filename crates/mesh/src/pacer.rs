@@ -16,8 +16,8 @@ use crate::limits::{BULK_WINDOW_BYTES_MIN, PACED_FLOOR_DIVISOR};
 const QUEUE_MIN: Duration = Duration::from_millis(10);
 const QUEUE_SHARE: f64 = 0.25;
 /// Or so many times the jitter. Among such waits the least is luck, and a shorter queue cannot be seen.
-const QUEUE_JITTERS: u32 = 8;
-/// The jitter is the median of so many rounds, so a loss or a change of the line does not count.
+const QUEUE_JITTERS: u32 = 4;
+/// The jitter is judged over so many rounds, so that one loss or change of the line does not count.
 const JITTER_ROUNDS: usize = 15;
 /// In the last round of each cycle only this share of the path is filled, to see the round trip without the queue.
 const CYCLE_ROUNDS: u32 = 24;
@@ -70,8 +70,8 @@ struct Path {
     rates: [f64; RATE_ROUNDS],
     /// The wait that gave each of those.
     waits: [Duration; RATE_ROUNDS],
-    /// Of the rounds that have ended, the newest first.
-    surprises: [Duration; JITTER_ROUNDS],
+    /// How far the wait rose and fell by itself in each round that has ended, the newest first.
+    swings: [[Duration; 2]; JITTER_ROUNDS],
     /// The shortest wait in this cycle, and in the last.
     least: [Option<Duration>; 2],
     paused_at: Option<Instant>,
@@ -192,8 +192,8 @@ impl Path {
     fn handle_arrival(&mut self, now: Instant, admission: &Admission) {
         if admission.at >= self.round_began_at && admission.is_limited {
             (self.round, self.round_began_at) = ((self.round + 1) % CYCLE_ROUNDS, now);
-            self.surprises.rotate_right(1);
-            self.surprises[0] = self.surprise();
+            self.swings.rotate_right(1);
+            self.swings[0] = self.swing();
             self.waits.rotate_right(1);
             self.rates.rotate_right(1);
             self.rates[0] = 0.0;
@@ -213,22 +213,22 @@ impl Path {
         self.least.into_iter().flatten().min().unwrap_or_default()
     }
 
-    fn rate(&self) -> f64 {
-        self.rates.into_iter().fold(0.0, f64::max)
+    /// This round's greatest rise and fall from the last few, beyond what the bytes under way explain.
+    fn swing(&self) -> [Duration; 2] {
+        let excess = |round: usize, other: usize| {
+            let at_others_rate = self.waits[round].mul_f64((self.rates[round] / self.rates[other]).min(1.0));
+            self.waits[round].saturating_sub(self.waits[other].max(at_others_rate))
+        };
+        let earlier = || (1..RATE_ROUNDS).filter(|&round| self.rates[round] > 0.0);
+        [earlier().map(|round| excess(0, round)).max(), earlier().map(|round| excess(round, 0)).max()]
+            .map(Option::unwrap_or_default)
     }
 
-    /// The part of this round's wait that its own bytes do not explain, given the quickest and the best of the last rounds.
-    fn surprise(&self) -> Duration {
-        let quickest = self.waits.into_iter().min().unwrap_or_default();
-        let at_best_rate = self.waits[0].mul_f64(self.rates[0] / self.rate().max(1.0));
-        self.waits[0].saturating_sub(quickest.max(at_best_rate))
-    }
-
-    /// What jitter adds to waits that meet no queue, as on a host that stalls. On a full line the router cuts its rate
-    /// round after round, which would pass for jitter.
+    /// What jitter adds to waits that meet no queue, as on a host that stalls. A queue that overflows also makes them
+    /// rise, so they have to fall in most rounds too, and a full line gets none.
     fn leeway(&self) -> Duration {
-        let mut surprises = self.surprises;
-        let jitter = *surprises.select_nth_unstable(JITTER_ROUNDS / 2).1;
+        let rank = |way: usize, place| *self.swings.map(|swing| swing[way]).select_nth_unstable(place).1;
+        let jitter = rank(0, JITTER_ROUNDS * 3 / 4).min(rank(1, JITTER_ROUNDS / 2));
         if self.is_line_full { Duration::ZERO } else { QUEUE_JITTERS * jitter }
     }
 
@@ -244,7 +244,7 @@ impl Path {
         } else {
             least + QUEUE_MIN.max(least.mul_f64(QUEUE_SHARE)).max(self.leeway()).mul_f64(share)
         };
-        (self.rate() * wait.as_secs_f64()) as usize
+        (self.rates.into_iter().fold(0.0, f64::max) * wait.as_secs_f64()) as usize
     }
 }
 
@@ -332,7 +332,7 @@ mod tests {
             now += Duration::from_millis(ms);
             path.handle_arrival(now, &admission);
         }
-        assert!(path.window_bytes(1.0) > 1_000_000);
+        assert!(path.window_bytes(1.0) > 800_000);
         path.is_line_full = true;
         assert!(path.window_bytes(1.0) < 200_000);
     }
