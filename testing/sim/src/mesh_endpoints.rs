@@ -54,6 +54,8 @@ pub struct MeshEndpoints {
     has_stages: bool,
     /// The output that the receiver's status tells of.
     announced: u64,
+    /// Of the receiver's, which have yet to arrive.
+    pub notes: u32,
 }
 
 /// The receiver's status.
@@ -95,6 +97,7 @@ impl Ends for MeshEndpoints {
         let Some(mut mesh_endpoint) = self.mesh_endpoints[node.index()].take() else { return };
         while let Some(event) = mesh_endpoint.poll_event() {
             match event {
+                Event::Item(_) if node == NodeId::SENDER && self.notes > 0 => self.notes -= 1,
                 Event::Item(item) => self.receive(now, &item.join(), score),
                 Event::Status(status) if node == NodeId::SENDER => self.hear(now, &status, &mut mesh_endpoint, score),
                 Event::Status(_) => {}

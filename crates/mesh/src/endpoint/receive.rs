@@ -48,7 +48,7 @@ impl MeshEndpoint {
         self.router.handle_passed(packet.packet().wire_bytes());
         if let Some(forwarding_graph) = packet.forwarding_graph().filter(|_| !self.is_routing()) {
             self.gauge_line(now, Some(forwarding_graph));
-            if !self.flow_statuses.is_empty() && !self.is_active() {
+            if !self.is_active() {
                 self.ways_back.note(now, self.far_end, forwarding_graph, upstream.call.peer);
             }
         }
