@@ -10,7 +10,7 @@ against 405,000 and 441,000. `bench/stages` put the slowest messages in resends 
 the receiver answers a note after each burst of convictions. It keeps no paths ready, so its router began from nothing, and flooded after 150 ms. All 600 relays then dialled, on the cores that the sender uses too. The simulator has no such notes.
 So any gang could have bought a stall with one conviction.
 
-**The mend.** A receiver with further streams already [starts from the paths that the sender's packets came by](several-streams.md). Now every receiver does. It is one condition less.
+**The mend.** A receiver with further streams already started from the paths that the sender's packets came by. Now every receiver does. It is one condition less.
 
 | `field`, the first 3 s left out | p99, ms | cores | the receiver's floods after 2.5 s |
 |---|---|---|---|
