@@ -19,8 +19,8 @@ The top rate had not fallen: that was one disturbed run. **The targets of 600,00
 **The clients' further threads** cost half a core and gained nothing, so they are gone, but for [a patch](patches/more-threads-for-clients.patch). Kafka's clients never ran on them.
 
 **The relays' share** is not the steady work of the new router. Over the simulated transports, on one seed of `field`, it makes 12% more hand-overs, 1% more connections and 11% fewer frames.
-The real run above had a stall of 0.27 s, and a stall brings a flood and trials.
-On a crowded machine, `nursery` had 231 light relays on 1.5 cores in a run that kept up, and 467 on 3.2 in one that fell 1.7 s behind. So I take the stalls for the cause, and did not trace it further.
+It was floods. After each conviction the receiver answered a note over links that had yet to be dialled, heard nothing for 150 ms and flooded, so that all 600 relays dialled.
+Without those notes the same seed took 12.8 cores for 14.8. Simulations of the mesh alone have no such notes.
 
 ## The searches
 
@@ -41,6 +41,9 @@ Each cell is the samples in the router's code for each hundred in the rest of th
 
 **The decisions are the same.** The simulator's `history` was equal before and after in 40 runs: seven reference workloads, five attacks, and 25 workloads of `bench/unlike`.
 Sums keep their order, so no rounding changes. Tests assert that a held price is still the true one.
+
+**The gain on a quiet machine is not measured.** In the one attempt the host took the cores away for 143 s. The sender's mesh thread then had 0.75 cores under `nursery`, 0.59 on `field` and 0.75 on `ceiling`.
+That saved 308,000 a second, and 339,000 with [the sealer](top-rate.md) on short paths too, which is too little to change its rule on.
 
 ## Tried, and not kept
 
