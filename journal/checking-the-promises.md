@@ -68,7 +68,7 @@ That was narrowed, as the second row says, before the check. Nobody else read th
 
 ### Each promise
 
-The ids are those of the independent list of what the brief and the documents of cdcd9d7f promise. *Held* means that something above tried the promise, or a part of it, and saw no breach.
+The ids are those of the independent list of what the requirements and the documents of cdcd9d7f promise. *Held* means that something above tried the promise, or a part of it, and saw no breach.
 A promise with a [known open bug](../docs/known-issues.md) *broke*, whether or not this check met that bug.
 
 | area | held | broke | not tested |

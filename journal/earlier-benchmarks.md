@@ -11,7 +11,7 @@ round trip. A *gap* is the longest time without delivery, in seconds. *Crossings
 A cell of three figures has one for each seed, and a single figure is the worst.
 
 `corvane` is the main job: 400 relays are corrupt, 10 change sides each second, and every link flaps. `calm` has no faults, and in
-`hunter` the busiest honest relays are taken too. The audit and the reference workloads are not in this repository; put them in `../shared`
+`hunter` the busiest honest relays are taken too. The audit and the reference workloads are not in this repository. Put them beside it, as `bench/audit` says,
 and run `cargo build --release` before the commands below. [Scale](first-router-at-scale.md) and [Spines](spines.md) have pages of their own.
 
 **The host matters.** It was nearly quiet here: over a turn of several workloads, 0.01 to 0.5 virtual cores were waiting for a real
@@ -227,9 +227,7 @@ was not traced. So judge a router by the worse of the two.
 
 ### Drawn meshes
 
-    ../shared/score --seeds 101-125
-
-With jitter and shared lines, 36 of 100 draws meet their targets. None crashed or had a violation. It took 3 minutes on 32 cores, and another machine met the same draws.
+The independent scorer drew them from seeds 101 to 125. With jitter and shared lines, 36 of 100 draws meet their targets. None crashed or had a violation. It took 3 minutes on 32 cores, and another machine met the same draws.
 
 | family | met | key figure | median | worst | seeds that were met |
 |---|---|---|---|---|---|

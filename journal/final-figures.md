@@ -1,6 +1,6 @@
 # The final figures
 
-Somebody who wrote none of the code played the targets of issues 41 to 44 and 49 on new seeds. No run that finished lost, repeated, reordered or altered a message. Two runs of `ceiling` were cut off, and have no verdict.
+Somebody who wrote none of the code played the targets for groups, real networks, the roofline, recovery and Kafka on new seeds. No run that finished lost, repeated, reordered or altered a message. Two runs of `ceiling` were cut off, and have no verdict.
 Against 5d7c667, `field`'s p99 falls from 392-694 ms to 75-88. `corvane`'s gains 0 to 9 ms, and `calm` is no faster.
 **The targets for failovers are met. Most of those for waits, all for CPU, and that for the top rate are missed.**
 
@@ -10,7 +10,7 @@ Each of two sets had a fresh virtual machine of 32 cores (AMD EPYC) with one dis
 **Neither is the last commit:** small mends followed, among them 2539938e, which changes the lanes that a resend takes.
 
 - Every version was built without link-time optimisation, in 16 units of code generation. The shipped build has it.
-- Most loads last 20 s, of which the last 10 count. Issue 42 asks for 60 s, which would meet more rare events.
+- Most loads last 20 s, of which the last 10 count. The target for real networks asks for 60 s, which would meet more rare events.
 - Only `calm`, `corvane`, `field` and `failover` have three seeds. A single run near its limit settles little.
 - *Starved* is the seconds that the machine's cores waited for their host, summed over a batch of runs. A batch's figure stands in its first row.
 - Waits are in ms. The *budget* is 1.5 round trips and 10 ms.

@@ -1,10 +1,10 @@
 # The way out of a stall
 
 **In short.** Drawn workloads missed their targets mostly after the honest path had moved. The router then sent ten times its best rate into dead paths, stretched its own deadlines,
-and flooded its way to the same bad path again and again. With these mends and the work on full lines, `../shared/score --seeds 1-8` meets 27 targets of 32 at 09411495, against 21.
+and flooded its way to the same bad path again and again. With these mends and the work on full lines, the independent scorer's draws of seeds 1 to 8 meet 27 targets of 32 at 09411495, against 21.
 **Those are the seeds that the mends were made on,** and the target of 90% is missed. `field` and `corvane` [have not changed](wandering-lanes.md#the-merged-router).
 
-All figures are simulated without transports or CPU. A name such as *moving 3* is a draw of `../shared/wild`. Commit 525e09a1 has a switch for each change, as a variable that begins with `X_`,
+All figures are simulated without transports or CPU. A name such as *moving 3* is a draw of the independent generator of workloads. Commit 525e09a1 has a switch for each change, as a variable that begins with `X_`,
 and `X_LOG`, which records each packet's way. Every cause below was read from such a log.
 
 ## Causes and mends

@@ -1,6 +1,6 @@
 # The promises by number, as checked at 67ab14d
 
-**Summary.** The independent checks split what the brief and the documents promise into 175 numbered cases. This entry has each with its result up to 67ab14d, and [later checks](checking-the-promises.md) use the same numbers.
+**Summary.** The independent checks split what the requirements and the documents promise into 175 numbered cases. This entry has each with its result up to 67ab14d, and [later checks](checking-the-promises.md) use the same numbers.
 The sources are the documents as they were then. [The manual's table](../docs/promises.md#in-detail) gathers the same promises into fewer rows, and withdraws none:
 
 | row of the manual | numbers |
@@ -29,7 +29,7 @@ The sources are the documents as they were then. [The manual's table](../docs/pr
 | Networks | 41, 152-155 |
 | Operation | 61, 68-70, 81-85, 87, 88, 95, 101, 111, 112, 127, 156-160, 162, 173 |
 
-Besides [the five in the README](../README.md), the brief has three rules. Killing, pausing, cutting off or restarting a node may cost time, but never a right
+Besides [the five in the README](../README.md), the requirements have three rules. Killing, pausing, cutting off or restarting a node may cost time, but never a right
 answer. A node on an old or empty disk catches up before it answers. What was confirmed as saved is never lost.
 
 But for some by hand, each check runs every node as its own process, records what clients send and get back, and holds that record against the promise:
