@@ -65,6 +65,9 @@ Worst first: **3 losses, 2 wrong answers and 3 security holes,** and then the st
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
 | path | [some seeds wait too long among scapegoats](t3-lucky-router.md) | `among_scapegoats_on_every_seed` | partly mended |
 | path | [a new path takes 2 s to find soon after relays were starved](outage-passes-for-starvation.md#still-open); **new with a fix** | `a_sudden_lone_path_is_found_within_a_second...` | mended from 25 s; a shorter wait starves them again |
+| path | [under the scheduled mode, a backfill holds up live messages on a link that narrows](s2-refill-holds-up-stream.md) | `live_messages_pass_a_backfill_..._under_the_scheduled_mode` | |
+| path | [relays that hardly ever run stall the stream on 3 seeds in 100](../changed-tests/counts-jitter-and-streams.md#counts) | **none** that fails | not traced |
+| path | [five links with 200 ms of jitter leave under a third](../changed-tests/counts-jitter-and-streams.md#links) | **none** | mended for four |
 | path | [narrowed paths are overfilled](narrowed-paths-are-overfilled.md) | `both_narrow_and_long_paths_are_used_on_every_seed` | three rules eased it, and none ended it |
 
 **Suspected or seen once, and without a test:**

@@ -24,4 +24,4 @@ since the fast router has the first minute or two with a fifth. From 150 to 450 
 
 ## Test
 
-`a_path_with_much_jitter_is_soon_used` in `sim/tests/progress/links.rs`. The script on real processes is deleted, since [patience](../bad-links.md) made it miss the bug in six plays of six. The last two gave 30 to 40%, with one mesh of ten under a third.
+`a_path_with_much_jitter_is_soon_used` in `sim/tests/progress/links.rs`. The script on real processes is deleted, since [patience](../bad-links.md) made it miss the bug in six plays of six. The last two gave 30 to 40%, with one mesh of ten under a third. [A simulated test](../changed-tests/counts-jitter-and-streams.md#links) stands for it.

@@ -19,4 +19,4 @@ A link [tells jitter from a queue](../waits.md) by its zigzag. That entry has th
 ## Test
 
 `jitter_with_loss_leaves_a_line_well_used` and `a_line_with_jitter_is_shared_with_tcp` in `crates/net/src/quic/tests/lines.rs`.
-`links_with_jitter_and_loss_are_used_over_the_real_transports`, which judges from 20 to 40 s, is still expected to fail.
+`links_with_jitter_and_loss_are_used_over_the_real_transports`, which judges from 20 to 40 s, passes since [the router became patient](../bad-links.md), which also closed what is called open above.

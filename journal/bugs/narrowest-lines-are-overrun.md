@@ -27,4 +27,4 @@ Simulated lines of 0.5 to 1 Mbit/s that also lose 5% get 25 to 32%, much as befo
 
 `the_narrowest_lines_keep_over_a_quarter_in_the_long_run` and `the_narrowest_lines_are_used_over_the_real_transports` in `sim/tests/progress/lines.rs`.
 `tests/open_bugs/paths/narrow-lines-with-short-queues-leave-under-a-third.py` is still expected to fail, but now has lines of 125 kbit/s, where 15 meshes got 16 to 22%.
-With [patience](../bad-links.md), 15 at 250 kbit/s got 31 to 39%, so the script showed the bug there only now and then. Nobody else has checked that change.
+With [patience](../bad-links.md), 15 at 250 kbit/s got 31 to 39%, so the script showed the bug there only now and then. [A second reader](../changed-tests/counts-jitter-and-streams.md#links) has checked that change.

@@ -17,7 +17,7 @@
 
 A weight of 2 lengthened the first gap among scapegoats to over 0.4 s on two seeds of 47, and the waits of a mesh on one core. So it is 1, and sets in only after about a second of heavy loss. That form was not run on those 30 seeds.
 
-**Open.** A relay that has carried the stream can turn at any moment. The test's own seed then dips for five seconds, so it is still expected to fail.
+**Open.** A relay that has carried the stream can turn at any moment. The test's own seed then dips for five seconds, so it was expected to fail. It is now [a count](../changed-tests/counted-misses.md#two-counts-are-tightened), and the later router dipped on none of 48 seeds.
 
 That was put down to [the brake on the search](search-starves-the-mesh.md), but the seed dips in the same five seconds with the brake switched off. A trace shows at most 100 trials a second meanwhile, since the throttles' trickle counts
 as delivery and shrinks the search. But a search that shrinks only at four times that rate does no better. It finds a first path sooner, and loses it as often.
