@@ -9,8 +9,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::Duration;
 
-use rand::Rng;
-use rand::seq::IteratorRandom;
 use scree_base::{NodeId, SecretKey};
 
 /// Notes on packets, and as many on paths and links. A new note may push out an old one.
@@ -71,10 +69,6 @@ impl Gang {
 
     pub fn is_healed(&self, relay: NodeId) -> bool {
         self.has(relay, Flag::Stolen) && !self.is_corrupt(relay)
-    }
-
-    pub fn any_healed(&self, rng: &mut impl Rng) -> Option<NodeId> {
-        self.healed().choose(rng)
     }
 
     /// A healed relay that the sender can reach, and that no other member will be given for `term`.
