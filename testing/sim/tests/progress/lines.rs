@@ -5,6 +5,7 @@ use scree_faults::{Attack, Disk, Fault, Links, Shape};
 use scree_sim::Streams;
 
 use super::{Case, GAP_S_MAX, MESSAGE_BYTES, SHARE_MIN};
+use crate::draws::Draws;
 
 fn line(node: NodeId, mbit_s: f64) -> Fault {
     Fault::Line { nodes: vec![node], mbit_s: Some(mbit_s) }
@@ -57,6 +58,22 @@ fn links_with_jitter_and_loss_are_used_over_the_real_transports() {
     let mut case = Case::new(25.0, 40.0).unshaped_chain(4).share_from(20.0);
     case.options.links = scree_sim::Links::Auto;
     case.at(0.0, Fault::Shape { links: Links::All, shape }).assert_holds();
+}
+
+/// The share is 33 to 42%, so a seed misses now and then.
+#[test]
+fn so_mostly_are_links_with_much_jitter() {
+    let shares = Draws::play(12, |seed| {
+        let shape = Shape { delay_ms: 1.0, jitter_ms: 200.0, mbit_s: Some(8.0), ..Shape::default() };
+        let mut case = Case::new(8.0, 160.0).unshaped_chain(3).share_from(80.0);
+        (case.options.links, case.options.seed) = (scree_sim::Links::Auto, seed);
+        let case = case.at(0.0, Fault::Shape { links: Links::All, shape });
+        let figures = case.simulation::<scree_sim::MeshEndpoints>().run(0.0);
+        assert!(figures.violations.is_empty() && figures.longest_gap_s <= GAP_S_MAX, "seed {seed}: {figures:?}");
+        figures.saved_mbit_s / 8.0
+    });
+    shares.assert_all_but(3, |&share| share >= SHARE_MIN);
+    shares.assert_all(|&share| share > 0.25);
 }
 
 #[test]
