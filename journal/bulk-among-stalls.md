@@ -1,6 +1,6 @@
 # Bulk on hosts that stall
 
-**In short.** The [pacer](paced-bulk.md) took waits for a core for a queue of its own, and left bulk 1 Mbit/s of an empty line. It now allows for jitter, and gets 16 to 26 of the 26 that are offered.
+**In short.** The [pacer](paced-bulk.md) took waits for a core for a queue of its own, and left bulk 1 Mbit/s of an empty line. It now allows for jitter, and gets 24 to 26 of the 26 that are offered.
 It also pauses after a line has narrowed. A link that becomes longer still halves a wide line, for all streams.
 
 Simulated figures are for three relays and three seeds. Real ones are from the outside check of several streams, on three cores of a host whose load average was 130 to 330.
@@ -19,14 +19,24 @@ Pauses of whole nodes did not show it: bulk caught up between them. A random wai
 | The bursts alone | 4-5 | 0.5-0.8 | | |
 | Eight times the jitter alone | | | 15-25 | 9-25 |
 | The bursts, and four times the jitter | 25-26 | 2-4 | | |
-| **The bursts, and eight times** | 21-26 | 15-24 | 26 | 16-24 |
+| The bursts, and eight times | 21-26 | 15-24 | 26 | 16-24 |
+| **The bursts, and the measure below** | | | 26 | 24-26 |
 
-The jitter is the median, over 15 rounds, of what a round's wait exceeds the last three by, beyond what its own bytes explain. A median of nine differences between neighbours swung between 0 and 60 ms.
+In that table the jitter is the median, over 15 rounds, of what a round's wait exceeds the last three by, beyond what its own bytes explain. A median of nine differences between neighbours had swung between 0 and 60 ms.
 
 **That fed itself on real processes,** which no simulation had shown. While the router cuts its rate on a full line, each round is slower than the last. That passed for jitter, and commands had a p99 of 94, 112, 225 and 323 ms
 on a line of 100 Mbit/s, against 86 to 94 before. So there is no allowance while pings show a queue on either end's line. They then had 65 to 102.
 
-**The price.** Relays that drip or throttle can fake jitter. On a lone honest path the commands' p99 went from 105-161 ms to 103-283, at about the same rate of bulk. A clean line, 1% of loss and 15 ms of jitter gave what they had given.
+The new test then failed: the median is often zero, and a stall passed for stuck parts. The last row below was built, with each fall measured as a rise is.
+
+| The allowance | Bulk with waits of 50 ms and a round trip of 36, Mbit/s | Commands' p99 in ms on a lone path under `drip` and `throttle`, two seeds each |
+|---|---|---|
+| None | | 118-150 |
+| 8 times the median rise | 5-19, six seeds | 134-283 |
+| 4 times its upper quartile | 22-26, nine seeds | 328-453 |
+| **4 times that, or the median fall if it is less** | 21-26, nine seeds, without the rule for full lines | 84-226 |
+
+So relays can still fake some jitter. With 1% of loss, bulk has 8.9 to 9.3 Mbit/s of 20, where it had 9.5 to 10.3.
 
 ## A line that narrows
 
@@ -37,7 +47,7 @@ After a fall from 20 to 5 Mbit/s, the recall gives up the parts' places, but the
 | As before | 453-737 | 116, 384, 566, 578 |
 | A pause of 0.5 s | 289-614 | |
 | And half the rate | 291-520 | 511, 680, 729 |
-| **And no rate** | 324-647 | 186, 310, 366 |
+| **And no rate** | 344-623 | 186, 310, 366 |
 
 The simulator preferred half, and real processes did not: their trace shows the second overflow. A pause of 0.8 s or an earlier recall gained nothing. There is one pause in 10 s at most.
 What is left is the window that the transports already hold, 180 ms of the narrowed line, and their repair of its losses.
