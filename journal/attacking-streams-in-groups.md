@@ -11,7 +11,7 @@ An independent test read them, and recorded what clients sent and got on real pr
 | **A torn line.** It tried each front part of its list until one matched | With `--batch`, the program had read `open` and the `re` of `reopen`. After SIGKILL the rest was taken for the first line | Mended: only the last write can be in doubt |
 | **A gap,** by reading | Killed just before it wrote the last of `open`, `shut`, `open`, the read left `shut` alone in the pipe | Mended: of the two accounts, the one that explains more lines counts |
 | **A follower's wrong answer** | A member restarted with a config that lacked a stream, and said "this site has no stream". A reader and a tunnel ended for good, while the leader served that stream | Mended: `UNAVAILABLE`, unless it leads and neither its folders nor another member know the name |
-| **Relays can hold up a drain** | Each conviction puts off the sender's question by a second, and a drain needs a moment at which all cases are known to be copied. With one every 750 ms that never comes | Open: `relays_that_offend_in_turn_do_not_hold_up_a_drain` |
+| **Relays can hold up a drain** | Each conviction puts off the sender's question by a second, and a drain needs a moment at which all cases are known to be copied. With one every 750 ms that never comes | [Mended since](bugs/offenders-hold-up-a-drain.md) |
 | **Bulk is slow after failovers on a host that stalls** | A bulk stream fell behind for good at about 1 Mbit/s over loopback, beside a `main` that kept up. A backfill of 15 MB took over 40 s. Without faults, 8 MB took 0.5 s | Not traced |
 
 The drain's hold was shown only on the two ends' state machines. It ends, since terms double: 400 relays have about half an hour of such convictions, by computation. No message is at stake, and the drain's error says so.
@@ -53,4 +53,4 @@ Power cuts, full or failing disks, pruning, groups of five, TLS and stock kafkaj
 ## A race that the full test run found
 
 The test of a successor's line failed once in three runs of the suite. The read let a held signal end it just before it told its second process that the line was taken, so that process could still take an equal one. It now tells it first.
-After SIGKILL nothing can be told. That remainder is a known issue, found by reading, and has no test.
+After SIGKILL nothing can be told. That remainder, and the windows above, [have been closed since](one-read-at-a-time.md).

@@ -41,3 +41,7 @@ members that had been replaced and still ran gave up their message from either f
 - If the producer has sent more since, the sender reads its log back from that producer's last message. That can take longer than `--patience`.
 - A folder can end in a write that was synced but never answered. It is offered too, as its producer could not know either way. A Kafka producer's fence covers all from its number on.
 - The command holds all the messages in memory: about a window, and 32 MiB.
+
+## Parity
+
+A salvage now reads a sealed file through its parity, if that lies beside it, and changes neither. The test is `a_file_that_is_read_apart_from_its_log_is_mended_too`, at the level of the log. No test plays it through the command.

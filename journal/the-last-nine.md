@@ -97,7 +97,7 @@ The full test run then found a race in that. Under a later charter the endpoint 
 - **A file older than all kept rosters** cannot be merged, but it can be checked. `restate` refuses it if it gives any node a key that the offline CA has never had, or leaves a relay without links that has some now.
 
 **What is left.** If the charter was overwritten before the first start of this version, or 0.4.0 had taken the fork, the machine has the bytes of a sound `undo`. That is 0.4.0's doing, and a step of the upgrade.
-A single link that such an old file has removed is not noticed.
+A single link that such an old file had removed was not noticed. `restate` now refuses a link that the file lacks between two nodes that it lists, even if that was only added later. The link can be removed and added again.
 
 ## Checksums of pruned messages
 

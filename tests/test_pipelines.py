@@ -15,6 +15,7 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
+from typing import IO
 
 import grpc
 import pytest
@@ -390,6 +391,25 @@ def test_no_command_goes_stale_in_the_pipe_of_a_read_that_is_stopped(
     assert (os.read(read.stdout.fileno(), 1), read.wait(PATIENCE_S)) == (b"", -signal.SIGKILL)
 
 
+def unread_bytes(pipe: IO[bytes]) -> int:
+    return int.from_bytes(fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)), sys.byteorder)
+
+
+def child_of(process: subprocess.Popen[bytes]) -> int:
+    return int("".join(it.read_text() for it in Path(f"/proc/{process.pid}/task").glob("*/children")))
+
+
+def open_pipe(stack: ExitStack) -> tuple[IO[bytes], IO[bytes]]:
+    out, into = os.pipe()
+    return stack.enter_context(os.fdopen(out, "rb", buffering=0)), stack.enter_context(os.fdopen(into, "wb"))
+
+
+def send_lines(plant: PlainMesh, name: str, lines: list[bytes], valid_for: int | None = 1000) -> None:
+    with scree.Producer(plant.sender_api, name) as producer:
+        for line in lines:
+            producer.send(line, attributes=scree.attributes(valid_for=valid_for))
+
+
 def begin_a_line(plant: PlainMesh, stack: ExitStack, lines: list[bytes], begun: bytes) -> subprocess.Popen[bytes]:
     """The read offers all the lines at once, and the program takes only `begun`."""
     with scree.Producer(plant.sender_api, "desk") as producer:
@@ -437,6 +457,143 @@ def test_a_read_that_has_ended_takes_no_line_of_its_successor_in_the_same_pipe(
     assert select.select([second_process], [], [], PATIENCE_S)[0]
     writing.close()
     assert (lines.read(), second.wait(PATIENCE_S)) == (b"open\n", 0)
+
+
+@pytest.mark.parametrize("valid_for", [1000, None])
+def test_nor_does_one_that_is_killed_before_it_sees_that_its_own_is_taken(
+    plant: PlainMesh, stack: ExitStack, valid_for: int | None
+) -> None:
+    send_lines(plant, "desk", [b"open"])
+    lines, writing = open_pipe(stack)
+    first = start(stack, command(plant, "--follow"), stdout=writing)
+    await_line(lines)
+    child = child_of(first)
+    second_process = os.pidfd_open(child)
+    stack.callback(os.close, second_process)
+    with open(f"/proc/{child}/fd/0", "wb"):
+        first.kill()
+        first.wait(PATIENCE_S)
+        assert lines.readline() == b"open\n"
+        send_lines(plant, "other", [b"open"], valid_for)
+        second = start(stack, command(plant, "--from", "2"), stdout=writing, stderr=subprocess.PIPE)
+        # Until it has printed its line, or says that it waits.
+        assert select.select([lines, second.stderr], [], [], PATIENCE_S)[0]
+    assert select.select([second_process], [], [], PATIENCE_S)[0]
+    writing.close()
+    assert (lines.read(), second.wait(PATIENCE_S)) == (b"open\n", 0)
+
+
+@pytest.mark.parametrize("options", [[], ["--batch", "5"]])
+def test_a_read_with_a_backlog_lets_another_into_its_pipe(
+    plant: PlainMesh, stack: ExitStack, options: list[str]
+) -> None:
+    count = 2000
+    send_lines(plant, "desk", [b"%d" % it for it in range(count)])
+    send_lines(plant, "other", [b"last"], None)
+    lines, writing = open_pipe(stack)
+    start(stack, command(plant, *options), stdout=writing)
+    await_line(lines)
+    start(stack, command(plant, "--from", str(count + 1)), stdout=writing)
+    got = []
+    while (line := lines.readline()) != b"last\n":
+        got.append(int(line))
+        time.sleep(0.01)
+    assert got == list(range(len(got))) and len(got) < count
+
+
+def test_a_line_that_is_taken_back_reorders_none_of_another_reads(plant: PlainMesh, stack: ExitStack) -> None:
+    """Each new heartbeat has the first read empty the pipe, which the second would fill."""
+    count = 20_000
+    send_lines(plant, "desk", [b"%0100d" % it for it in range(count)], None)
+    pipe, writing = open_pipe(stack)
+    beats = ["--follow", "--json", "--heartbeats", "--batch", "10", "--from", str(count + 1)]
+    start(stack, command(plant, *beats), stdout=writing)
+    lines = stack.enter_context(os.fdopen(os.dup(pipe.fileno()), "rb"))
+    numbers = (int(line) for line in lines if line[:1] != b"{")
+    for _ in range(8):
+        await_line(pipe)
+        start(stack, command(plant), stdout=writing)
+        time.sleep(1)
+        assert all(next(numbers) == expected for expected in range(count))
+
+
+def traced(stack: ExitStack, plant: PlainMesh, *tracing: str) -> tuple[IO[bytes], subprocess.Popen[bytes]]:
+    """A read whose system calls `strace` tampers with. PIPE stands for its output."""
+    lines, writing = open_pipe(stack)
+    pipe = os.readlink(f"/proc/self/fd/{lines.fileno()}")
+    tracer = ["strace", "--output=/dev/null", "--interruptible=waiting", *(it.replace("PIPE", pipe) for it in tracing)]
+    with writing:
+        return lines, start(stack, [*tracer, *command(plant, "--follow", "--batch", "3")], stdout=writing)
+
+
+def test_a_line_that_is_begun_outlasts_a_kill_in_its_write(plant: PlainMesh, stack: ExitStack) -> None:
+    lines, tracer = traced(stack, plant, "--trace-path=PIPE", "--inject=write:delay_exit=2s")
+    send_lines(plant, "desk", [b"open"])
+    await_line(lines)
+    send_lines(plant, "other", [b"reopen"])
+    eventually(lambda: unread_bytes(lines) == len(b"open\nreopen\n"))
+    assert lines.read(7) == b"open\nre"
+    os.kill(child_of(tracer), signal.SIGKILL)
+    await_no_writer(lines)
+    assert lines.read() == b"open\n"
+
+
+@pytest.mark.parametrize("left", [0, len(b"open\n")])
+def test_and_a_kill_while_the_next_is_taken_back(plant: PlainMesh, stack: ExitStack, left: int) -> None:
+    send_lines(plant, "desk", [b"reopen", b"shut", b"open"])
+    lines, tracer = traced(stack, plant, "--trace-path=PIPE", "--inject=read,write,splice:delay_exit=2s")
+    eventually(lambda: unread_bytes(lines) == len(b"reopen\nshut\nopen\n"))
+    assert lines.read(2) == b"re"
+    read = child_of(tracer)
+    os.kill(read, signal.SIGTERM)
+    eventually(lambda: unread_bytes(lines) == left)
+    os.kill(read, signal.SIGKILL)
+    await_no_writer(lines)
+    assert lines.read() == b"open\n"
+
+
+# The first is the sentry's briefing, and the second the write itself.
+@pytest.mark.parametrize("tracing", [["--inject=pwrite64"], ["--trace-path=PIPE", "--inject=write"]])
+def test_a_read_that_is_held_up_after_its_verdict_does_not_write_the_line_late(
+    plant: PlainMesh, stack: ExitStack, tracing: list[str]
+) -> None:
+    lines, _ = traced(stack, plant, *tracing[:-1], f"{tracing[-1]}:delay_enter=6s:when=1")
+    send_lines(plant, "desk", [b"open"], valid_for=4)
+    send_lines(plant, "other", [b"last"], None)
+    assert lines.readline() in [b"last\n", b""]
+
+
+def hung_stderr(stack: ExitStack) -> tuple[IO[bytes], IO[bytes]]:
+    words, writing = open_pipe(stack)
+    os.write(writing.fileno(), bytes(fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ)))
+    return words, writing
+
+
+def test_a_hung_standard_error_holds_up_no_line_that_is_judged(plant: PlainMesh, stack: ExitStack) -> None:
+    send_lines(plant, "other", [b"open"])
+    send_commands_that_expire(plant, valid_for=0.000001, count=2000)
+    words, writing = hung_stderr(stack)
+    with writing:
+        read = start(stack, command(plant), stdout=subprocess.PIPE, stderr=writing)
+    await_line(read.stdout)
+    assert read.stdout.readline() == b"open\n"
+    assert (words.read().count(b"is left out"), read.wait(PATIENCE_S)) == (2000, 0)
+
+
+def test_nor_does_it_leave_one_to_go_stale_in_the_pipe(plant: PlainMesh, stack: ExitStack) -> None:
+    words, writing = hung_stderr(stack)
+    read = start(stack, command(plant, "--follow", "--json"), stdout=subprocess.PIPE, stderr=writing)
+    send_lines(plant, "desk", [b"open"], valid_for=5)
+    time.sleep(6)
+    in_pipe = os.read(read.stdout.fileno(), unread_bytes(read.stdout))
+    words.read(1 << 16)
+    assert json.loads(in_pipe or read.stdout.readline())["stale"]
+
+
+def await_no_writer(pipe: IO[bytes]) -> None:
+    poll = select.poll()
+    poll.register(pipe, 0)
+    assert poll.poll(PATIENCE_S * 1000)
 
 
 def test_a_read_that_is_stopped_for_less_than_its_line_holds_goes_on(plant: PlainMesh, stack: ExitStack) -> None:

@@ -5,29 +5,27 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: **3 losses, 2 wrong answers and 3 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
 
 [The lesser ones, case by case](case-by-case.md), have their figures. What is the doing of kafka-python, librdkafka, [kafkajs](../the-last-nine.md#kafkajs),
-[a filter behind a pipe](../the-last-nine.md#lines-in-a-pipe) or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
+[a filter behind a pipe](../the-last-nine.md#lines-in-a-pipe), [another program's writes to it](../one-read-at-a-time.md#what-is-left) or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
 
 | kind | bug | test | next |
 |---|---|---|---|
 | loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover; the libraries repeat, and `scree read` [waits](../the-last-nine.md#a-takeover-that-a-restore-forgets) |
 | loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | `nor_does_it_without_one` | mended [within parity's reach](../local-parity.md), and by `scree scan` |
-| loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | **none** | only under a warning: [the status and the drain wait for it](../the-last-nine.md#evidence-that-has-not-crossed) |
+| loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | `and_those_that_it_has_listed_while_the_receiver_was_away` | only under a warning: [the status and the drain wait for it](../the-last-nine.md#evidence-that-has-not-crossed) |
 | wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | `nor_is_one_whose_message_was_lost_on_the_way` | [refused once the name is seen to be shared](../the-last-nine.md#plain-counts); bookmarks close it |
-| wrong | [a read that is killed in a write can have the rest of a line taken back](../attacking-streams-in-groups.md#what-was-found) | **none**; by reading | a window of microseconds |
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), which [signed answers would not lift](../the-last-nine.md#a-restored-endpoint) |
-| security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | **none** | [later ones are refused](../the-last-nine.md#forks-of-040) |
+| security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | `an_upgrade_ends_a_fork_that_the_endpoint_had_taken` | [later ones are refused](../the-last-nine.md#forks-of-040) |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, or if its volume hangs at a start | **none** | needs an election for the site itself |
 | stop | [a pipeline that does not confirm exits after a restart of the receiver, and kafkajs with its default `maxRetryTime` waits up to 70 s](../the-last-nine.md); **new with fixes** | **none** that fails | going on could skip or reorder |
-| stop | [relays that offend in turn hold up a drain](../attacking-streams-in-groups.md#what-was-found); **new with a fix** | `relays_that_offend_in_turn_do_not_hold_up_a_drain` | wait only for the cases listed when it began |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
 | stop | [replaced members elect if a config goes back too](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | [a limit of the design](../../docs/promises.md#limits-of-screes-design); what they accept can be salvaged |
 | stop | [a move while the sender is away, or of all members at once, passes for a lost site](../planned-moves.md) | **none** | `scree reset-reader` ends it |
-| stop | [a salvage refuses messages whose successors are pruned, and uses no parity](../salvage.md) | **none** | |
+| stop | [a salvage refuses messages whose successors are pruned](../salvage.md) | **none** | |
 | stop | [gateways on the earlier library are refused](earlier-gateways-stop-at-the-new-leases.md) if displaced, or without a mark; **new with a fix** | `test_a_lone_gateway_that_gives_no_done_through...` | serving them could skip commands |
 | stop | [kafka-python stays at an evacuated sender](kafka-python-stays-at-evacuated-sender.md) | the script of that name | it follows to a listed spare |
 | stop | [labels that lag stop both ends](labels-that-lag-pass-for-old-anchors.md) | **none** that fails | the stop now names this cause too; two restored sites look the same |
@@ -152,6 +150,9 @@ A bug is fixed unless it is [listed above](#open).
 - [A `main` that could not open stopped its site](a-main-that-cannot-open-stops-its-site.md)
 - [An overrule hit another stream](an-overrule-hits-another-stream.md)
 - [A process that an `--exec` program had started outlived it](helper-outlives-its-program.md)
+- [A read lost, tore, reordered and gave late lines in a pipe](../one-read-at-a-time.md)
+- [Relays that offended in turn held up a drain, and two kinds of evidence did not cross](offenders-hold-up-a-drain.md)
+- [Six tests failed once each: five on a stalled disk, and one by a race of its own](tests-that-failed-once.md)
 
 ### Found since cdcd9d7f
 

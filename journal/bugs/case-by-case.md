@@ -59,13 +59,12 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 
 ## Recovery
 
-- Relays that are convicted in turn, one in 750 ms, hold up `scree drain`. 400 have about half an hour of such convictions, by computation.
 - In a group no stream is served while `main` has no leader, as when it is damaged at two members of three, or waits for a member.
 - If `main`'s volume hangs at a start, the endpoint's other streams do not start either.
 - A reload waits for as long as the mount of the node's own folder hangs.
 - Both ends stop if one restarts while the other's machine is being replaced, since that looks like a restore. Overrule either end.
 - Both ends stop if a backup is so old that the other end has nothing left to check it against. Use an empty folder.
-- `scree salvage` uses no parity, and refuses messages whose producer has sent more that is pruned by now. Read those with `--json`.
+- `scree salvage` refuses messages whose producer has sent more that is pruned by now. Read those with `--json`.
 - Exclusive readers are refused as after a lost site if a receiver is moved while the sender is away, or all its members at once.
 - A member refuses to start on a backup that was copied over its folder, if it would have to read over 2.8 GB. Restore into an empty folder.
 - Beside millions of producers' names, a crowd of clients can take a sender past 2 GB.

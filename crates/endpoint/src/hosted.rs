@@ -181,6 +181,11 @@ impl Hosted {
         self.slots[0].served()
     }
 
+    /// The slot of the first stream that has a session, and that.
+    pub fn first_session(&self) -> Option<(usize, (u64, u64))> {
+        self.slots.iter().enumerate().find_map(|(number, slot)| Some((number, slot.served().ok()?.service.session()?)))
+    }
+
     /// Whether any stream runs and takes clients. Neither this nor the next two take a stream's lock.
     pub fn is_serving(&self) -> bool {
         self.open().any(|open| open.watch.is_serving())

@@ -34,6 +34,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use scree_base::NodeId;
 use scree_group_net::Hub;
 use scree_net::{Identity, Network};
 use scree_node::courier::Courier;
@@ -118,8 +119,9 @@ fn serve(
     let (hosted, carrier, planned) = Hosted::plan(config, &identity, papers.known.clone())?;
     let hosted = Arc::new(hosted);
 
-    let in_session = hosted.clone();
-    let session = move || in_session.main().ok()?.service.session();
+    // A receiver that has its exclusions only in memory must not say that it has stored any.
+    let (in_session, may_speak) = (hosted.clone(), node.end() == NodeId::SENDER || premises.folders.is_ok());
+    let session = move || in_session.first_session().filter(|_| may_speak);
     let case_post = CasePost::start(&identity.charter, exclusions.clone(), mesh.handle(), session)?;
     let reloader = reload::Unstarted::new(courier);
 

@@ -3,7 +3,8 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
-use crate::record::{self, Scanner};
+use crate::parity::mended::Mended;
+use crate::record::{self, Scanner, UnmendedUntil};
 use crate::segment::{Segment, SegmentId, salt_of_unsealed_name};
 use crate::{Cut, Disk, Log, Offcut, Record, Span, Spans, Tag, is_damage, or_if_gone, replace, salvage};
 
@@ -11,6 +12,7 @@ use crate::{Cut, Disk, Log, Offcut, Record, Span, Spans, Tag, is_damage, or_if_g
 pub struct LooseFile {
     name: String,
     salt: u64,
+    sealed: Option<Segment>,
     /// The name of a file that was still being written does not say.
     pub span: Option<Span>,
 }
@@ -28,12 +30,22 @@ impl LooseFile {
     pub fn from_name(name: &str) -> Option<LooseFile> {
         let segment = Segment::from_sealed_name(name).or_else(|| Some(Offcut::from_name(name)?.segment));
         let salt = segment.as_ref().map(|it| it.id.salt).or_else(|| salt_of_unsealed_name(name))?;
-        Some(LooseFile { name: name.to_owned(), salt, span: segment.map(|it| it.span()) })
+        Some(LooseFile { name: name.to_owned(), salt, span: segment.as_ref().map(|it| it.span()), sealed: segment })
     }
 
+    pub fn parity_name(&self) -> Option<String> {
+        self.sealed.as_ref().map(Segment::parity_name)
+    }
+
+    /// Its parity mends it, if that is on the disk too.
     pub fn read(&self, disk: &dyn Disk) -> io::Result<LooseRecords> {
         let file = disk.open_to_read(&self.name)?;
-        let (end, mut scanner) = (file.size()?, Scanner::new(disk.open_to_read(&self.name)?, self.salt));
+        let mended = self.sealed.as_ref().map(|it| Mended::open_loose(disk, it, &self.name, UnmendedUntil::default()));
+        let source = match mended.transpose()?.flatten() {
+            Some(mended) => Box::new(mended),
+            None => disk.open_to_read(&self.name)?,
+        };
+        let (end, mut scanner) = (source.size()?, Scanner::new(source, self.salt));
         let (mut intact, mut known, mut offset, mut gaps) = (Vec::new(), Spans::default(), 0, Vec::new());
         while let Some(entry) = scanner.next(end)? {
             gaps.push(std::mem::replace(&mut offset, entry.end())..entry.offset);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use scree_log::{Appender, Cursor, Cut, Disk, Log, ParityKeeper, Record, SimDisk, Span};
+use scree_log::{Appender, Cursor, Cut, Disk, Log, LooseFile, ParityKeeper, Record, SimDisk, Span};
 
 const SEGMENT_BYTES: u64 = 1 << 20;
 const PAGE: u64 = 4096;
@@ -77,6 +77,18 @@ impl Rig {
         };
         (1..=self.records).filter(is_missing).collect()
     }
+}
+
+#[test]
+fn a_file_that_is_read_apart_from_its_log_is_mended_too() {
+    let rig = Rig::with_parity(100);
+    let name = rig.names(".log").remove(0);
+    rig.rot(&name, 5 * PAGE, PAGE);
+    let (file, rotten) = (LooseFile::from_name(&name).unwrap(), rig.content(&name));
+    assert!(file.read(&rig.disk).unwrap().intact == Vec::from_iter((1..=100).map(record)));
+    assert!(rig.content(&name) == rotten);
+    rig.disk.remove(&file.parity_name().unwrap()).unwrap();
+    assert!((90..100).contains(&file.read(&rig.disk).unwrap().intact.len()));
 }
 
 proptest! {

@@ -283,12 +283,13 @@ fn nor_does_one_whose_charter_overwrites_the_only_trace_of_the_withdrawal() {
 
 #[test]
 fn restate_vouches_for_no_file_that_is_too_old_to_merge_and_has_withdrawn_something() {
-    for case in ["key", "relay", "neither"] {
+    for case in ["key", "relay", "link", "neither"] {
         let (dirs, mut rng) = twins();
         let [office, backup] = dirs.each_ref().map(TempDir::path);
         issue_undigested(office, |offline_ca| match case {
             "key" => replace(offline_ca, NodeId::SENDER, &mut rng),
             "relay" => offline_ca.roster.remove(NodeId::relay(0)).unwrap(),
+            "link" => assert!(offline_ca.roster.unlink(NodeId::SENDER, NodeId::relay(0))),
             _ => {}
         });
         (0..25)
@@ -298,6 +299,20 @@ fn restate_vouches_for_no_file_that_is_too_old_to_merge_and_has_withdrawn_someth
             assert_eq!(outcome.is_ok(), case == "neither", "{case}: {outcome:?}");
         }
     }
+}
+
+/// A sound `undo` has the same bytes. See `journal/bugs/fork-without-digests-revives-a-key.md`.
+#[test]
+#[should_panic(expected = "the withdrawn key is back")]
+fn an_upgrade_ends_a_fork_that_the_endpoint_had_taken() {
+    let (dirs, mut rng) = twins();
+    let [office, backup] = dirs.each_ref().map(TempDir::path);
+    let withdrawn = OfflineCa::open(office).unwrap().roster.members[&NodeId::SENDER].key.0.signing;
+    let log = issue_undigested(office, |offline_ca| replace(offline_ca, NodeId::SENDER, &mut rng));
+    (0..2).for_each(|_| _ = issue_undigested(backup, |offline_ca| offline_ca.roster.expires_unix_s += 1));
+    let standing = Standing::resume(receivers_file(backup), log, true);
+    let trusted = standing.ok().and_then(|it| it.charter.keys(NodeId::SENDER).map(|it| it.signing));
+    assert!(trusted != Some(withdrawn), "the withdrawn key is back");
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! Each end chooses the newest cases of its list, and deletes none, so each case crosses while it is new. The sender passes
 //! on new ones, and now and then a digest of its choice. Only if that differs does the receiver answer, and then each sends
-//! what the other lacks. While the receiver has not shown that it has stored all, the sender asks instead. Any note may be lost.
+//! what the other lacks. While the receiver has not shown that it has stored all, the sender asks instead. The receiver asks
+//! after it has passed on cases of its own. Any note may be lost.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,8 @@ const CASES_PER_NOTE: usize = 16;
 const DIGEST_GAP_MIN: Duration = Duration::from_secs(1);
 const DIGEST_GAP_MAX: Duration = Duration::from_secs(600);
 const QUESTION_GAP_MAX: Duration = Duration::from_secs(8);
+/// Each new case puts off the question, so that a burst needs only one. Relays that offend in turn must not do so for ever.
+const QUESTION_DELAY_MAX: Duration = Duration::from_secs(4);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Note {
@@ -41,7 +44,7 @@ pub enum Note {
     Chosen(BTreeSet<CaseId>),
     /// As they are stored.
     Cases(Vec<Vec<u8>>),
-    /// For the receiver's choice.
+    /// For the far end's choice.
     Question,
 }
 
@@ -49,7 +52,9 @@ pub struct CaseMirror {
     is_sender: bool,
     root: PublicKey,
     keys: BTreeMap<[u8; 32], Offender>,
-    chosen: BTreeMap<CaseId, Archived>,
+    chosen: BTreeMap<CaseId, Kept>,
+    /// The first so many of this end's cases have all been heard of.
+    count: usize,
     /// What the far end has chosen, or is taken to have.
     theirs: BTreeSet<CaseId>,
     /// What it has said that it has.
@@ -59,11 +64,19 @@ pub struct CaseMirror {
     owes_choice: bool,
     digest_at: Instant,
     digest_gap: Duration,
+    ask_by: Option<Instant>,
+}
+
+#[derive(Clone)]
+struct Kept {
+    place: Archived,
+    /// It is not among the first so many.
+    after_count: usize,
 }
 
 #[derive(Default)]
 struct Offender {
-    newest: BTreeMap<Order, Archived>,
+    newest: BTreeMap<Order, Kept>,
     /// From the far end.
     taken: usize,
 }
@@ -76,28 +89,46 @@ fn order_of(exclusion: &Exclusion) -> Order {
 
 impl CaseMirror {
     pub fn new(is_sender: bool, root: PublicKey) -> CaseMirror {
-        let (keys, chosen, theirs, copied, unfit) = Default::default();
+        let (keys, chosen, count, theirs, copied, unfit, owes_choice, ask_by) = Default::default();
         let (digest_at, digest_gap) = (Instant::START, DIGEST_GAP_MIN);
-        CaseMirror { is_sender, root, keys, chosen, theirs, copied, unfit, owes_choice: false, digest_at, digest_gap }
+        CaseMirror {
+            is_sender,
+            root,
+            keys,
+            chosen,
+            count,
+            theirs,
+            copied,
+            unfit,
+            owes_choice,
+            digest_at,
+            digest_gap,
+            ask_by,
+        }
     }
 
     /// Once for each case.
     pub fn handle_stored(&mut self, now: Instant, entries: &[Entry]) {
         for (exclusion, place) in entries {
             let offender = self.keys.entry(exclusion.key.0).or_default();
-            offender.newest.insert(order_of(exclusion), place.clone());
+            offender.newest.insert(order_of(exclusion), Kept { place: place.clone(), after_count: self.count });
             if offender.newest.len() > CASES_PER_KEY {
                 offender.newest.pop_last();
             }
         }
         let ranked = self.keys.values().flat_map(|offender| offender.newest.iter().enumerate());
         let best = ranked.k_smallest_by_key(CHOSEN_MAX, |&(rank, (order, _))| (rank, *order));
-        let chosen: BTreeMap<_, _> = best.map(|(_, (&(_, id), place))| (id, place.clone())).collect();
+        let chosen: BTreeMap<_, _> = best.map(|(_, (&(_, id), kept))| (id, kept.clone())).collect();
         if !chosen.keys().eq(self.chosen.keys()) {
             self.theirs.retain(|id| chosen.contains_key(id));
             self.chosen = chosen;
             self.compare_soon(now);
         }
+    }
+
+    /// Follows [`CaseMirror::handle_stored`] for at least the first `count` cases.
+    pub fn handle_count(&mut self, count: usize) {
+        self.count = count;
     }
 
     /// The far end may be another machine now. The digest will tell.
@@ -107,19 +138,20 @@ impl CaseMirror {
         self.compare_soon(now);
     }
 
-    /// Whether the far end has said, in this session, that it has stored all that it can be given.
-    pub fn is_copied(&self) -> bool {
-        self.chosen.keys().all(|id| self.copied.contains(id) || self.unfit.contains(id))
+    /// Of the first so many cases, the far end has said in this session that it has stored all that it can be given.
+    pub fn copied_count(&self) -> usize {
+        self.uncopied().map(|kept| kept.after_count).min().unwrap_or(self.count)
     }
 
     /// Returns the cases that are to be stored.
     pub fn handle_note(&mut self, now: Instant, note: Note) -> Vec<Case> {
         match note {
             Note::Digest(digest) => self.owes_choice |= !self.is_sender && digest != self.digest(),
-            Note::Question => self.owes_choice |= !self.is_sender,
+            Note::Question => self.owes_choice = true,
             Note::Chosen(theirs) => {
                 self.owes_choice |= self.is_sender && theirs.iter().any(|id| !self.chosen.contains_key(id));
                 (self.copied, self.theirs) = (theirs.clone(), theirs);
+                self.ask_by = self.ask_by.filter(|_| !self.is_copied());
             }
             Note::Cases(cases) => {
                 let cases = cases.iter().take(CASES_PER_NOTE).filter_map(|case| decode_case(case).ok());
@@ -134,7 +166,10 @@ impl CaseMirror {
     }
 
     pub fn has_note(&self, now: Instant) -> bool {
-        self.owes_choice || self.owed().next().is_some() || self.is_sender && self.digest_at <= now
+        self.owes_choice
+            || self.owed().next().is_some()
+            || self.is_sender && self.digest_at <= now
+            || self.must_ask(now)
     }
 
     /// Reads the disk for the cases.
@@ -146,7 +181,9 @@ impl CaseMirror {
         }
         let owed = self.owed().take(CASES_PER_NOTE).collect_vec();
         self.digest_at = now + self.digest_gap;
-        if owed.is_empty() && !self.is_copied() {
+        if self.must_ask(now) || owed.is_empty() && !self.is_copied() {
+            // The sender asks again in place of its digests.
+            self.ask_by = (!self.is_sender).then(|| now + QUESTION_GAP_MAX);
             self.digest_gap = QUESTION_GAP_MAX.min(2 * self.digest_gap);
             return Some(Note::Question);
         } else if owed.is_empty() {
@@ -154,11 +191,25 @@ impl CaseMirror {
             return Some(Note::Digest(self.digest()));
         }
         self.theirs.extend(&owed);
-        let cases = owed.into_iter().filter_map(|id| Some((id, self.chosen[&id].read().ok()?)));
+        self.ask_by.get_or_insert(now + QUESTION_DELAY_MAX);
+        let cases = owed.into_iter().filter_map(|id| Some((id, self.chosen[&id].place.read().ok()?)));
         let (fit, unfit): (Vec<_>, Vec<_>) =
             cases.partition(|(_, it)| decode_case(it).is_ok_and(|it| self.is_proven(&it)));
         self.unfit.extend(unfit.into_iter().map(|(id, _)| id));
         Some(Note::Cases(fit.into_iter().map(|(_, case)| case).collect()))
+    }
+
+    fn is_copied(&self) -> bool {
+        self.uncopied().next().is_none()
+    }
+
+    fn uncopied(&self) -> impl Iterator<Item = &Kept> {
+        let is_lacking = |id| !self.copied.contains(id) && !self.unfit.contains(id);
+        self.chosen.iter().filter(move |(id, _)| is_lacking(*id)).map(|(_, kept)| kept)
+    }
+
+    fn must_ask(&self, now: Instant) -> bool {
+        self.ask_by.is_some_and(|at| at <= now)
     }
 
     fn owed(&self) -> impl Iterator<Item = CaseId> {
@@ -235,6 +286,7 @@ mod tests {
         fn store(&mut self, now: Instant, cases: &[Case]) {
             if !cases.is_empty() {
                 self.0.handle_stored(now, self.1.add(cases, 0).unwrap());
+                self.0.handle_count(self.1.index().at_hand().count());
             }
         }
 
@@ -287,24 +339,51 @@ mod tests {
         assert!(!ends[0].0.is_copied());
     }
 
-    /// Each relay offends once, and no note is lost or late. See `journal/attacking-streams-in-groups.md`.
+    /// Each relay offends once, and no note is lost or late.
     #[test]
-    #[should_panic(expected = "a drain has to wait")]
     fn relays_that_offend_in_turn_do_not_hold_up_a_drain() {
+        for looks_apart in [1, 3] {
+            let mut ends = [true, false].map(End::new);
+            for (relay, look) in (0..100).cartesian_product(0..looks_apart) {
+                let now = Instant::START + Duration::from_millis(250) * (looks_apart * u32::from(relay) + look);
+                if look == 0 {
+                    ends[0].store(now, &[offence(relay, now.since_start().as_secs())]);
+                }
+                for from in [0, 1] {
+                    let cases = ends[from].0.poll_note(now).map(|note| ends[1 - from].0.handle_note(now, note));
+                    ends[1 - from].store(now, &cases.unwrap_or_default());
+                }
+                let listed_5_s_ago = usize::from(relay).saturating_sub(20 / looks_apart as usize);
+                assert!((listed_5_s_ago..=ends[1].counts().len()).contains(&ends[0].0.copied_count()), "{relay}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_case_of_the_receivers_does_not_wait_for_the_senders_next_digest() {
         let mut ends = [true, false].map(End::new);
-        let is_ever_copied = (0..=u8::MAX).cartesian_product(0..3).any(|(relay, look)| {
-            let now = Instant::START + Duration::from_millis(250) * (3 * u32::from(relay) + look);
-            if look == 0 {
-                ends[0].store(now, &[offence(relay, now.since_start().as_secs())]);
+        meet(&mut ends, || false);
+        let (begin, mut notes) = (ends[0].0.digest_at - Duration::from_secs(100), 0);
+        ends[1].store(begin, &[offence(0, 0)]);
+        for (second, from) in (0..60).cartesian_product([0, 1]) {
+            let now = begin + Duration::from_secs(second);
+            if let Some(note) = ends[from].0.poll_note(now).filter(|_| (notes += 1, notes > 2).1) {
+                let cases = ends[1 - from].0.handle_note(now, note);
+                ends[1 - from].store(now, &cases);
             }
-            for from in [0, 1] {
-                let cases = ends[from].0.poll_note(now).map(|note| ends[1 - from].0.handle_note(now, note));
-                ends[1 - from].store(now, &cases.unwrap_or_default());
-            }
-            ends[0].0.is_copied()
-        });
-        assert_eq!(ends[1].counts().len(), ends[0].counts().len());
-        assert!(is_ever_copied, "a drain has to wait, although each case has crossed at once");
+        }
+        assert_eq!((ends[0].counts(), ends[1].0.ask_by), (vec![1], None));
+    }
+
+    #[test]
+    fn a_case_that_is_lost_on_the_way_is_not_covered_by_later_ones() {
+        let mut ends = [true, false].map(End::new);
+        let cases = [0, 1, 2].map(|relay| offence(relay, 0));
+        cases.chunks(1).for_each(|case| ends[0].store(Instant::START, case));
+        ends[0].0.handle_note(Instant::START, Note::Chosen([0, 2].map(|it| CaseId::of(&cases[it].0)).into()));
+        assert_eq!(ends[0].0.copied_count(), 1);
+        ends[0].0.handle_session(Instant::START);
+        assert_eq!(ends[0].0.copied_count(), 0);
     }
 
     #[test]

@@ -57,6 +57,7 @@ impl Worker {
             let (now, session) = (clock.now(), session());
             let count = self.exclusions.count();
             self.read_new_cases(now);
+            self.mirror.handle_count(count);
             if session != last_session {
                 session.iter().for_each(|_| self.mirror.handle_session(now));
                 last_session = session;
@@ -65,7 +66,7 @@ impl Worker {
             if let Some(note) = notes.try_recv().ok().and_then(|note| decode(&note.join()).ok()) {
                 self.mirror.handle_note(now, note).into_iter().for_each(|case| self.exclusions.take_over(case));
             }
-            self.exclusions.set_copied(if self.mirror.is_copied() { count } else { 0 });
+            self.exclusions.set_copied(self.mirror.copied_count());
             if last_session.is_some()
                 && self.mirror.has_note(now)
                 && self.is_lane_idle()

@@ -13,6 +13,7 @@ use scree_log::Disk;
 use scree_mesh::{Conviction, Docket, Evidence, Exclusion, MeshEndpoint};
 use scree_net::Handle;
 use scree_node::expiry::unix_s;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
 use tokio_stream::{Stream, StreamExt};
 
@@ -41,6 +42,14 @@ struct Stored {
     count: usize,
     /// Not shown, since a majority of the group may lack them.
     unshared: Arc<HashSet<CaseId>>,
+}
+
+/// They count from this machine's start, at which all that it had are the first.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CaseCounts {
+    pub listed: usize,
+    /// The far end has the evidence of the first so many.
+    pub copied: usize,
 }
 
 enum Input {
@@ -128,9 +137,9 @@ impl Exclusions {
         self.copied.store(count, Ordering::Relaxed);
     }
 
-    /// Whether this site may go without a loss of evidence. Only a leading sender finds that out.
-    pub fn is_copied(&self) -> bool {
-        self.count() <= self.copied.load(Ordering::Relaxed)
+    /// Only a leading sender finds out what the far end has.
+    pub fn case_counts(&self) -> CaseCounts {
+        CaseCounts { copied: self.copied.load(Ordering::Relaxed), listed: self.count() }
     }
 
     pub async fn evidence(&self, id: String) -> io::Result<Option<Evidence>> {

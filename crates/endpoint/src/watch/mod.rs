@@ -236,6 +236,7 @@ impl<R: Role> Watch<R> {
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
         let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
         let disjoint_paths = samples.paths.filter(|_| samples.survey.is_some());
+        let cases = self.exclusions.case_counts();
         let findings = Facts {
             report: &report,
             group: group.as_ref().map(|group| (self.node, group)),
@@ -246,7 +247,7 @@ impl<R: Role> Watch<R> {
             ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
-            has_uncopied_evidence: window.is_some() && self.further_stream.is_none() && !self.exclusions.is_copied(),
+            has_uncopied_evidence: window.is_some() && self.further_stream.is_none() && cases.copied < cases.listed,
             disk_free_bytes: probe.free_bytes,
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
@@ -275,6 +276,7 @@ impl<R: Role> Watch<R> {
             last_second: samples.history.back().copied().unwrap_or_default(),
             window,
             intake_closed,
+            cases,
             readers,
             routing: samples.routing.clone(),
             labels: self.papers.labels().only(carrying.chain(troubled)),

@@ -16,6 +16,7 @@ use super::spares::DisjointPaths;
 use crate::gauge::Window;
 use crate::lag::ReaderLag;
 use crate::papers::Papers;
+use crate::site::exclusions::CaseCounts;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -33,6 +34,9 @@ pub struct Summary {
     pub window: Option<Window>,
     /// By `scree drain`.
     pub intake_closed: bool,
+    /// The exclusions of relays.
+    #[serde(default)]
+    pub cases: CaseCounts,
     pub readers: Vec<ReaderLag>,
     /// As of the last second. Absent at a follower, and while the mesh loop does not run.
     pub routing: Option<Routing>,
@@ -135,6 +139,7 @@ impl super::Status {
             last_second: Second::default(),
             window: None,
             intake_closed: false,
+            cases: CaseCounts::default(),
             readers: Vec::new(),
             routing: None,
             mesh: None,

@@ -11,14 +11,14 @@ use super::code::{Shape, Table};
 use crate::lock::lock;
 use crate::record::{Scanner, UnmendedUntil};
 use crate::segment::{Segment, SegmentId};
-use crate::{File, Log, is_damage, or_if_gone, salvage};
+use crate::{Disk, File, Log, is_damage, or_if_gone, salvage};
 
 /// Blocks by their numbers.
 type Blocks = Vec<(usize, Vec<u8>)>;
 
 pub struct Mended {
-    log: Log,
-    id: SegmentId,
+    /// Is told that its segment is flawed.
+    owner: Option<(Log, SegmentId)>,
     bytes: u64,
     shape: Shape,
     file: Box<dyn File>,
@@ -50,13 +50,23 @@ impl Log {
 impl Mended {
     /// `None` if either file is gone, or the parity's table is damaged. It reads the device, which is what has to be mended.
     pub fn open(log: &Log, segment: &Segment, unmended_until: UnmendedUntil) -> io::Result<Option<Mended>> {
+        let mended = Mended::open_loose(log.disk(), segment, &segment.sealed_name(), unmended_until)?;
+        Ok(mended.map(|it| Mended { owner: Some((log.clone(), segment.id)), ..it }))
+    }
+
+    /// The same for a file that is part of no log.
+    pub fn open_loose(
+        disk: &dyn Disk,
+        segment: &Segment,
+        name: &str,
+        unmended_until: UnmendedUntil,
+    ) -> io::Result<Option<Mended>> {
         let open = || {
-            let parity = log.disk().open_uncached(&segment.parity_name())?;
+            let parity = disk.open_uncached(&segment.parity_name())?;
             let Some(table) = Table::read(&*parity, segment)? else { return Ok(None) };
-            let (file, shape) = (log.disk().open_uncached(&segment.sealed_name())?, Shape::of(segment));
-            let (id, bytes, rebuilt) = (segment.id, segment.bytes, Mutex::default());
-            let (log, unmended_until) = (log.clone(), unmended_until.clone());
-            Ok(Some(Mended { log, id, bytes, shape, file, parity, table, rebuilt, unmended_until }))
+            let (file, shape) = (disk.open_uncached(name)?, Shape::of(segment));
+            let (bytes, rebuilt, unmended_until) = (segment.bytes, Mutex::default(), unmended_until.clone());
+            Ok(Some(Mended { owner: None, bytes, shape, file, parity, table, rebuilt, unmended_until }))
         };
         open().or_else(|error: io::Error| {
             if is_damage(&error) || error.kind() == ErrorKind::PermissionDenied {
@@ -80,7 +90,7 @@ impl Mended {
             return Ok(false);
         };
         block.copy_from_slice(found);
-        self.log.index().note_flawed(self.id);
+        self.owner.iter().for_each(|(log, id)| log.index().note_flawed(*id));
         Ok(true)
     }
 

@@ -75,7 +75,7 @@ pub(super) fn take_over(
     Ok(learned)
 }
 
-/// Fails if the paper shows that a key or a relay has been withdrawn which `own` may still trust.
+/// Fails if the paper shows that a key, a relay or a link has been withdrawn which `own` may still trust.
 fn check_has_withdrawals(own: &Roster, paper: &Paper) -> Result<()> {
     let changes = match paper {
         Paper::Log(log) => log.changes().collect(),
@@ -92,9 +92,18 @@ fn check_has_withdrawals(own: &Roster, paper: &Paper) -> Result<()> {
             String::from(key)
         );
     }
-    for (node, neighbours) in BTreeMap::from_iter(changes.iter().flat_map(|change| &change.links)) {
+    let links = BTreeMap::from_iter(changes.iter().flat_map(|change| &change.links));
+    for (&node, neighbours) in &links {
         let is_back = neighbours.is_empty() && linked.contains(node);
         ensure!(!is_back, "{words} has {node} without links: remove that relay, and restate again");
+    }
+    // Nothing shows whether the paper has removed it, or is from before it was added.
+    let lacks = |node, peer| links.get(node).is_some_and(|neighbours| !neighbours.contains(peer));
+    for (node, peer) in &own.topology.links {
+        ensure!(
+            !(lacks(node, peer) && lacks(peer, node)),
+            "{words} lacks the link between {node} and {peer}: remove that, restate again, and add it only if it is wanted"
+        );
     }
     Ok(())
 }

@@ -63,9 +63,26 @@ pub fn last_words(words: &str) {
     flush();
 }
 
+/// These are never skipped, so a caller with many must heed [`is_log_behind`]. A failure to write them is ignored.
+pub fn say(words: &str) {
+    write_or_queue(format!("{words}\n").as_bytes(), usize::MAX);
+}
+
+pub fn is_log_behind() -> bool {
+    is_busy(&mut lock())
+}
+
+/// However long standard error takes.
+pub fn await_log() {
+    drop(CHANGED.wait_while(lock(), is_busy));
+}
+
 pub(super) fn flush() {
-    let is_busy = |queue: &mut Option<Queue>| queue.as_ref().is_some_and(|it| it.is_writing || !it.waiting.is_empty());
     drop(CHANGED.wait_timeout_while(lock(), LAST_WORDS_WAIT_MAX, is_busy));
+}
+
+fn is_busy(queue: &mut Option<Queue>) -> bool {
+    queue.as_ref().is_some_and(|it| it.is_writing || !it.waiting.is_empty())
 }
 
 /// Spells out whatever would end a line, steer a terminal or turn the text round, in the way of JSON.
@@ -82,7 +99,7 @@ pub fn printable(text: &str) -> String {
 }
 
 /// From now on only a thread of its own waits for standard error.
-pub(super) fn write_in_background() -> io::Result<()> {
+pub fn write_in_background() -> io::Result<()> {
     thread::Builder::new().name("log".into()).spawn(drain)?;
     *lock() = Some(Queue::default());
     panic::set_hook(Box::new(|panic| {

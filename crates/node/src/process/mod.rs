@@ -17,7 +17,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 
 pub use self::advice::{advice_for, dedicate_thread};
-pub use self::log::{last_words, log_to_stderr, printable};
+pub use self::log::{await_log, is_log_behind, last_words, log_to_stderr, printable, say, write_in_background};
 
 /// Gets a byte for each SIGHUP from the very start, so that none is lost while a node is still reading its files.
 static HANGUPS: OnceLock<UnixStream> = OnceLock::new();
@@ -29,7 +29,7 @@ static ENDS_AT_ONCE: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(Atomi
 /// SIGTERM and SIGINT end the process at once with status 0. There is nothing to flush: a node promises only what it
 /// has already synced, and one way of stopping means one way of recovering.
 pub fn prepare() -> Result<()> {
-    log::write_in_background()?;
+    write_in_background()?;
     log_to_stderr();
     raise_file_limit()?;
     for signal in [SIGTERM, SIGINT] {

@@ -1,5 +1,6 @@
 //! `scree drain`
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -87,6 +88,8 @@ impl Drain {
 
     fn await_saved(&self) -> Result<()> {
         let deadline = Instant::now() + Duration::from_secs(self.wait.into());
+        // How many cases each leader had listed when all messages were saved. Relays can add more for as long as they like.
+        let mut awaited_cases = HashMap::new();
         loop {
             let mut lack = "accepted messages may still be unsaved";
             if let Ok(answers) = self.admins.ask_all() {
@@ -109,7 +112,14 @@ impl Drain {
                     );
                 }
                 if is_drained(&answers, &self.without) {
-                    if summary.findings.iter().all(|it| it.reason != UNCOPIED_EVIDENCE) {
+                    let awaited = *awaited_cases.entry(summary.node).or_insert(summary.cases.listed);
+                    let is_all_copied = summary.findings.iter().all(|it| it.reason != UNCOPIED_EVIDENCE);
+                    if is_all_copied || summary.cases.copied >= awaited.max(1) {
+                        if !is_all_copied {
+                            say(
+                                "more relays were convicted after that was saved, and the receiver may lack their evidence",
+                            );
+                        }
                         return outln!("All that was accepted is saved, {}.", positions(&answers[0].status));
                     }
                     lack = "all messages are saved, but the receiver may lack evidence";

@@ -49,6 +49,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use scree_base::NodeId;
+use scree_node::process::say;
 
 /// Carries ordered streams of messages across a mesh of relays that may be hostile.
 #[derive(Parser)]
@@ -181,11 +182,6 @@ fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     anyhow::Context::context(std::io::stdout().write_all(&script), "cannot print")
 }
 
-/// A client goes on with its work if standard error cannot be written.
-fn say(words: &str) {
-    std::io::stderr().write_all(format!("{words}\n").as_bytes()).ok();
-}
-
 fn run_client(client: impl Future<Output = Result<()>>) -> Result<()> {
     scree_node::process::log_to_stderr();
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -196,5 +192,6 @@ fn run_client(client: impl Future<Output = Result<()>>) -> Result<()> {
     let outcome = runtime.block_on(client);
     // A read of standard input cannot be cancelled, and must not hold up the exit.
     runtime.shutdown_background();
+    scree_node::process::await_log();
     outcome
 }

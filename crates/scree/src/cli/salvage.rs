@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use scree_base::encode;
-use scree_log::{Cut, Offcut, Overlay};
+use scree_log::{Cut, LooseFile, Offcut, Overlay};
 use scree_node::layout::{stream_folder, stream_of};
 use scree_node::process::printable;
 use scree_node::{Config, folder, output};
@@ -249,7 +249,8 @@ fn add_path(path: &Path, leftovers: &mut Leftovers) -> Result<()> {
     }
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
-    let disk = Overlay::new(folder, vec![name.to_string()]);
+    let parity = LooseFile::from_name(&name).and_then(|file| file.parity_name());
+    let disk = Overlay::new(folder, Vec::from_iter(parity.into_iter().chain([name.to_string()])));
     ensure!(leftovers.add_file(&disk, &name)?, "no log's file has that name, without which it cannot be read");
     // Only its folder says which stream it is of. A file is also given alone because that folder is damaged.
     view(folder).map(|folder| leftovers.note_stream(folder)).ok();

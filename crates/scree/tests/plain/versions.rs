@@ -271,6 +271,9 @@ fn going_back_to_a_senders_folder_of_format_2_cuts_nothing() {
     fs::rename(mesh.path("first"), mesh.path("sender/data")).unwrap();
     mesh.start("sender");
     let refusal = mesh.fail("send", "next\n", "too long ago to tell");
+    wait_until("the receiver has heard of the stop", || {
+        mesh.get("receiver", "/status").1.contains(advised_order(&refusal))
+    });
     mesh.kill("receiver");
     mesh.succeed(&format!("{} --config receiver/config.toml", advised_order(&refusal)), "");
     mesh.start("receiver");
@@ -484,6 +487,19 @@ fn so_do_those_that_it_has_listed_once_the_status_or_a_drain_has_succeeded() {
         mesh.start("receiver");
         assert!(mesh.get_bytes("receiver", &path) == (200, evidence), "the evidence is lost");
     }
+}
+
+/// See `journal/bugs/evidence-goes-with-the-senders-disk.md`.
+#[test]
+#[should_panic(expected = "the evidence is lost")]
+fn and_those_that_it_has_listed_while_the_receiver_was_away() {
+    let mut mesh = Mesh::init();
+    let (path, evidence) = convict(&mesh, "r0");
+    ["r0", "r1", "r2", "r3", "sender"].into_iter().for_each(|node| mesh.start(node));
+    let is_listed = mesh.get_bytes("sender", &path).0 == 200;
+    mesh.kill("sender");
+    mesh.start("receiver");
+    assert!(!is_listed || mesh.get_bytes("receiver", &path) == (200, evidence), "the evidence is lost");
 }
 
 #[test]

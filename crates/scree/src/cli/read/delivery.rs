@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io::Write;
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -12,15 +13,18 @@ use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use scree_api::v1::{Heartbeat, Message};
 use scree_api::{Channel, Event, Reader, generation_of};
+use scree_node::process::{await_log, is_log_behind};
 use tokio::task::coop::unconstrained;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 
+use super::claim::Claim;
 use super::doubt::Doubt;
 use super::format::{place_of, time_of};
 use super::pipe::Output;
 use super::program::{Answers, UNANSWERED_MAX};
 use super::sentry::Sentry;
+use super::withdrawal::may_follow;
 use super::{HINT_AFTER, Read, consumer, refused};
 use crate::cli::json_lines;
 use crate::cli::say;
@@ -90,6 +94,10 @@ struct Portion {
     /// The bytes that the output takes without a wait.
     room: usize,
     is_paced: bool,
+    /// How many offers are in the pipe already.
+    earlier: usize,
+    /// The next line may not follow those, so all are to be written anew.
+    needs_empty_pipe: bool,
 }
 
 /// A wait for the program to make room.
@@ -139,6 +147,10 @@ impl<'a> Delivery<'a> {
     async fn deliver(&mut self) -> Result<()> {
         while !self.answers.as_ref().is_some_and(Answers::is_over) {
             self.note_taken()?;
+            if self.offered.is_empty() && is_log_behind() {
+                self.retire()?;
+                await_log();
+            }
             self.review()?;
             let is_open = if let Some(lines) = self.next_lines()? {
                 self.stay = None;
@@ -199,7 +211,6 @@ impl<'a> Delivery<'a> {
             self.hand_back()?;
         } else if self.time_left().is_zero() || !self.offered.is_empty() && self.output.has_signal() {
             self.withdraw()?;
-            self.output.hold_signals(false)?;
         }
         self.heartbeat.take_if(|(_, expiry)| *expiry <= SystemTime::now());
         Ok(())
@@ -213,18 +224,40 @@ impl<'a> Delivery<'a> {
 
     /// A line that the program has begun to read counts as given.
     fn withdraw(&mut self) -> Result<()> {
-        if self.offered.is_empty() {
+        let has_stderr = self.output.has_stderr();
+        let Some((sentry, pipe)) = self.sentry.as_mut().zip(self.output.claim()).filter(|_| !self.offered.is_empty())
+        else {
             return Ok(());
+        };
+        // No warning may come before the rest of a line.
+        let silence = has_stderr.then(|| std::io::stderr().lock());
+        let (count, rest) = sentry.withdraw(pipe.as_fd(), self.offered.iter().map(|it| &it.line[..]))?;
+        drop(silence);
+        self.output.print(&rest)?;
+        let messages = self.revoke(count);
+        self.answers.iter().for_each(|answers| answers.forget(messages));
+        std::mem::take(&mut self.offered).iter().for_each(|offer| self.note_given(offer));
+        self.stay = None;
+        self.retire()
+    }
+
+    /// The last so many offers, which are not in the pipe, are to be judged anew. Says how many of them are messages.
+    fn revoke(&mut self, count: usize) -> usize {
+        let waited = self.waiting.len();
+        for offer in self.offered.drain(self.offered.len() - count..).rev() {
+            self.offered_bytes -= offer.line.len();
+            offer.message.into_iter().for_each(|message| self.waiting.push_front(message));
         }
-        let count = self.output.withdraw(self.offered.iter().map(|it| &it.line[..]))?;
-        let mut given = std::mem::take(&mut self.offered);
-        let withdrawn = given.split_off(given.len() - count);
-        given.iter().for_each(|offer| self.note_given(offer));
-        let messages = Vec::from_iter(withdrawn.into_iter().filter_map(|it| it.message));
-        self.answers.iter().for_each(|answers| answers.forget(messages.len()));
-        messages.into_iter().rev().for_each(|message| self.waiting.push_front(message));
-        (self.offered_bytes, self.stay) = (0, None);
-        self.brief_sentry(0)
+        self.waiting.len() - waited
+    }
+
+    /// Once nothing is on offer. No signal may end the read before the sentry knows, or that could take an equal line of
+    /// whatever program writes to the pipe next.
+    fn retire(&mut self) -> Result<()> {
+        self.brief_sentry(0)?;
+        let has_next = self.judge_next().is_some();
+        self.output.claim().into_iter().for_each(|claim| claim.release(has_next));
+        Ok(self.output.hold_signals(false)?)
     }
 
     /// The messages come again under a lease that is certain, unless another gateway has carried them out.
@@ -237,9 +270,10 @@ impl<'a> Delivery<'a> {
 
     /// What is to be printed now, if anything.
     fn next_lines(&mut self) -> Result<Option<Vec<u8>>> {
-        let mut portion = Portion { owed: self.answers.as_ref().map_or(0, Answers::owed), ..Portion::default() };
-        let in_pipe = self.offered.len();
-        while let Some(verdict) = self.judge_next() {
+        let (owed, earlier) = (self.answers.as_ref().map_or(0, Answers::owed), self.offered.len());
+        let (mut portion, has_next) = (Portion { owed, earlier, ..Portion::default() }, self.judge_next().is_some());
+        let may_write = has_next && self.output.claim().is_none_or(Claim::ask);
+        while let Some(verdict) = self.judge_next().filter(|_| may_write) {
             match self.add(&mut portion, verdict) {
                 Ok(true) => {}
                 Ok(false) => break,
@@ -247,13 +281,23 @@ impl<'a> Delivery<'a> {
                 Err(error) => (self.waiting, self.heartbeat, self.end) = (VecDeque::new(), None, Some(Err(error))),
             }
         }
-        // No signal may end the read while the sentry has offers on its list, or it could take a successor's equal line.
-        if self.offered.is_empty() {
+        if portion.needs_empty_pipe && portion.lines.is_empty() {
+            return self.withdraw().and_then(|()| self.next_lines());
+        }
+        if !self.offered.is_empty() {
+            self.output.hold_signals(true)?;
+            self.brief_sentry(self.offered.len() - earlier)?;
+            // The sentry answers for a stop from here on. One since the verdicts shows on the clock.
+            if self.offered.len() > earlier && self.certain_for().is_zero() {
+                self.revoke(self.offered.len() - earlier);
+                self.brief_sentry(0)?;
+                return self.withdraw().and_then(|()| self.retire()).map(|()| None);
+            }
+        } else if portion.lines.is_empty() {
+            self.retire()?;
+        } else {
             self.brief_sentry(0)?;
             self.output.hold_signals(false)?;
-        } else {
-            self.output.hold_signals(true)?;
-            self.brief_sentry(self.offered.len() - in_pipe)?;
         }
         if let Some(answers) = self.answers.as_ref().filter(|_| !portion.marks.is_empty()) {
             answers.expect(portion.marks);
@@ -261,11 +305,16 @@ impl<'a> Delivery<'a> {
         Ok(Some(portion.lines).filter(|lines| !lines.is_empty()))
     }
 
-    fn brief_sentry(&self, unwritten: usize) -> Result<()> {
+    /// Until the first offer, or the lease that it needs, ceases to hold.
+    fn certain_for(&self) -> Duration {
         let has_lease_at_stake = self.offered.iter().any(|it| it.message.is_some());
         let lease = self.reader.leased_until().filter(|_| has_lease_at_stake);
-        let left = self.time_left().min(lease.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now())));
-        let Some(sentry) = &self.sentry else { return Ok(()) };
+        self.time_left().min(lease.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now())))
+    }
+
+    fn brief_sentry(&mut self, unwritten: usize) -> Result<()> {
+        let left = self.certain_for();
+        let Some(sentry) = &mut self.sentry else { return Ok(()) };
         Ok(sentry.brief(left, self.offered.iter().map(|it| &it.line[..]), unwritten)?)
     }
 
@@ -294,7 +343,7 @@ impl<'a> Delivery<'a> {
         let is_paced = expiry.is_some() || self.options.is_all_paced() || !self.offered.is_empty();
         if is_paced && !self.is_withdrawal_checked {
             self.output.check_withdrawal()?;
-            let sentry = self.output.pipe_path().map(Sentry::start).transpose();
+            let sentry = self.output.claim().map(|claim| Sentry::start(claim.as_fd())).transpose();
             self.sentry = sentry.context("cannot start the process that takes lines back for this one")?;
             self.is_withdrawal_checked = true;
         }
@@ -312,7 +361,10 @@ impl<'a> Delivery<'a> {
             None => self.options.add_line(&mut portion.lines, &self.waiting[0], token, is_stale)?,
         }
         // An offer must not wait in a write, where it cannot be taken back. An empty pipe grows to fit one line.
-        if !self.offered.is_empty() && portion.lines.len() > portion.room {
+        let is_too_long = !self.offered.is_empty() && portion.lines.len() > portion.room;
+        let last = portion.earlier.checked_sub(1).map(|index| &self.offered[index].line);
+        portion.needs_empty_pipe = !is_too_long && last.is_some_and(|it| !may_follow(it, &portion.lines[start..]));
+        if is_too_long || portion.needs_empty_pipe {
             portion.lines.truncate(start);
             return Ok(false);
         }
@@ -359,7 +411,8 @@ impl<'a> Delivery<'a> {
     /// Says whether anything has come that could join the lines in the pipe.
     fn top_up(&mut self) -> Result<bool> {
         let wants_more = self.waiting.is_empty() && self.end.is_none() && self.offered.len() < self.batch();
-        let next = wants_more.then(|| unconstrained(self.reader.next_event()).now_or_never()).flatten();
+        let next =
+            (wants_more && !is_log_behind()).then(|| unconstrained(self.reader.next_event()).now_or_never()).flatten();
         next.map(|next| self.note_event(next)).transpose().map(|noted| noted.is_some())
     }
 
@@ -368,7 +421,11 @@ impl<'a> Delivery<'a> {
         let now = Instant::now();
         let stay = self.stay.get_or_insert(Stay { since: now, checked_at: now, is_explained: false });
         if now - stay.since > HINT_AFTER && self.last.is_none() && !std::mem::replace(&mut stay.is_explained, true) {
-            say("waiting for the program to read, since these lines can go out of date");
+            say(if self.output.claim().is_some_and(|claim| claim.is_refused()) {
+                "waiting for another read to be done with this pipe"
+            } else {
+                "waiting for the program to read, since these lines can go out of date"
+            });
         }
         if self.options.exclusive && now - stay.checked_at > STOP_CHECK_GAP {
             stay.checked_at = now;
@@ -376,7 +433,7 @@ impl<'a> Delivery<'a> {
                 return self.stand_down().await.map(|()| true);
             }
         }
-        let (is_barred, left) = (self.is_next_barred(), self.time_left());
+        let (is_barred, left) = (self.is_next_barred(), self.certain_for());
         if let Some(pipeline) = self.pipeline.as_mut().filter(|_| is_barred) {
             if let Ok(Err(error)) = timeout(left, pipeline.look()).await {
                 (self.waiting, self.end) = (VecDeque::new(), Some(Err(error)));
@@ -399,7 +456,6 @@ impl<'a> Delivery<'a> {
         say("the program behind this one is stopped, so a standby may take over");
         self.hand_back()?;
         self.reader.stand_down();
-        self.output.hold_signals(false)?;
         while consumer::is_stopped() {
             sleep(STOP_CHECK_GAP).await;
         }

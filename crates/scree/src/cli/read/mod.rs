@@ -1,6 +1,7 @@
 //! `scree read`
 
 mod beginning;
+mod claim;
 mod consumer;
 mod delivery;
 mod doubt;
@@ -10,6 +11,7 @@ mod program;
 mod sentry;
 mod signals;
 mod warden;
+mod withdrawal;
 
 use std::ffi::OsString;
 use std::time::{Duration, Instant};
@@ -125,6 +127,7 @@ impl Read {
             ..ReadRequest::default()
         };
         whole_lines::check_start()?;
+        signals::start_log()?;
         let channel = self.tls.connect(&self.at, &self.stream).await?;
         let program = (!self.exec.is_empty()).then(|| Program::start(&self, channel.clone())).transpose()?;
         let mut output = Output::of_stdout(program.is_some())?;

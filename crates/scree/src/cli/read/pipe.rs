@@ -10,11 +10,12 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, Mode, OFlags, fstat, open};
-use rustix::io::{Errno, ioctl_fionread, read};
+use rustix::io::{Errno, ioctl_fionread};
 use rustix::param::page_size;
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use rustix::stdio::dup2_stdout;
 
+use super::claim::Claim;
 use super::signals::ENDING;
 use crate::cli::whole_lines::{self, LOOK_GAP_MAX, Looks, is_closed, kind_of, pipe_room};
 
@@ -34,6 +35,7 @@ pub struct Output {
 struct Pipe {
     /// It is neither end. A read end would hide that the program has gone, and a write end that the lines have ended.
     path: Option<OwnedFd>,
+    claim: Option<Claim>,
     usual_size: usize,
     /// As after `2>&1`. A warning must not wait for room then, since no line is taken back meanwhile.
     has_stderr: bool,
@@ -52,7 +54,8 @@ impl Output {
             let fatal = SigSet::from_iter(ENDING.into_iter().filter(|_| !are_signals_caught).chain([Signal::SIGTSTP]));
             let signals = SignalFd::with_flags(&fatal, SfdFlags::SFD_CLOEXEC)?;
             let [own, other] = [fstat(&stdout), fstat(io::stderr())].map(|it| it.map(|it| (it.st_dev, it.st_ino)));
-            anyhow::Ok(Pipe { path, usual_size, has_stderr: own == other, fatal, signals, holds_signals: false })
+            let claim = Claim::new(stdout.as_fd()).ok();
+            anyhow::Ok(Pipe { path, claim, usual_size, has_stderr: own == other, fatal, signals, holds_signals: false })
         });
         let is_socket = kind_of(&stdout)? == FileType::Socket;
         Ok(Output { stdout, pipe: pipe.transpose()?, is_socket, looks: Looks::default() })
@@ -62,18 +65,22 @@ impl Output {
         self.pipe.is_some()
     }
 
+    pub fn has_stderr(&self) -> bool {
+        self.pipe.as_ref().is_some_and(|pipe| pipe.has_stderr)
+    }
+
     /// Fails if a line would wait for a program where it cannot be taken back.
     pub fn check_withdrawal(&self) -> Result<()> {
         match &self.pipe {
-            Some(pipe) => pipe.open(OFlags::RDONLY).map(drop).context(NO_WITHDRAWAL),
+            Some(pipe) => pipe.claim.as_ref().map(drop).context(NO_WITHDRAWAL),
             None if self.is_socket => bail!(NO_WITHDRAWAL),
             None => Ok(()),
         }
     }
 
-    /// For [`reopen`].
-    pub fn pipe_path(&self) -> Option<BorrowedFd<'_>> {
-        self.pipe.as_ref()?.path().ok()
+    /// Only a pipe of this user's has one.
+    pub fn claim(&mut self) -> Option<&mut Claim> {
+        self.pipe.as_mut()?.claim.as_mut()
     }
 
     /// What the program has yet to read.
@@ -103,16 +110,9 @@ impl Output {
         }
     }
 
-    /// Takes back as many of these lines, which were printed last, as the program has not begun to read.
-    pub fn withdraw<'a>(&mut self, lines: impl DoubleEndedIterator<Item = &'a [u8]>) -> io::Result<usize> {
-        let Some(pipe) = &self.pipe else { return Ok(0) };
-        let (count, rest) = pick_out(&empty(pipe.path()?)?, lines);
-        self.print(&rest).map(|_| count)
-    }
-
     /// Waits a moment, and at most `wait`, for the program to read. Says whether anybody still does.
     pub fn pause(&mut self, wait: Duration) -> bool {
-        if fcntl_getpipe_size(&self.stdout) != Ok(page_size()) {
+        if fcntl_getpipe_size(&self.stdout) != Ok(page_size()) || self.claim().is_some_and(|it| it.is_refused()) {
             return self.looks.await_next_within(&self.stdout, wait);
         }
         let mut events = [PollFd::new(&self.stdout, PollFlags::OUT)];
@@ -140,7 +140,8 @@ impl Output {
     /// Tells the program that the lines have ended.
     pub fn close(&mut self) -> Result<()> {
         self.hold_signals(false)?;
-        if self.is_pipe() {
+        if let Some(pipe) = &mut self.pipe {
+            pipe.claim = None;
             // Another command may write to it next.
             self.make_room(None)?;
             dup2_stdout(File::options().write(true).open("/dev/null")?)?;
@@ -150,59 +151,11 @@ impl Output {
 
     /// Whether a program has the pipe open, also after [`Output::close`].
     pub fn has_reader(&self) -> bool {
-        let end = self.pipe.as_ref().and_then(|pipe| pipe.open(OFlags::WRONLY).ok());
+        let end = self.pipe.as_ref().and_then(|pipe| reopen(pipe.path.as_ref()?.as_fd(), OFlags::WRONLY).ok());
         end.is_some_and(|end| !is_closed(&end, Duration::ZERO))
-    }
-}
-
-impl Pipe {
-    fn open(&self, access: OFlags) -> Result<OwnedFd, Errno> {
-        reopen(self.path()?, access)
-    }
-
-    fn path(&self) -> Result<BorrowedFd<'_>, Errno> {
-        self.path.as_ref().map(AsFd::as_fd).ok_or(Errno::NOENT)
     }
 }
 
 pub fn reopen(path: BorrowedFd, access: OFlags) -> Result<OwnedFd, Errno> {
     open(format!("/proc/self/fd/{}", path.as_raw_fd()), access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
-}
-
-/// One read takes all that the pipe holds, with no read of the program's in between.
-pub fn empty(path: BorrowedFd) -> Result<Vec<u8>, Errno> {
-    let end = reopen(path, OFlags::RDONLY)?;
-    let mut held = vec![0; fcntl_getpipe_size(&end)?];
-    let bytes = read(end, &mut held).or_else(|it| (it == Errno::AGAIN).then_some(0).ok_or(it))?;
-    held.truncate(bytes);
-    Ok(held)
-}
-
-/// How many of the last `lines` are whole in `held`, and all the rest of it. That is the end of a line that the program
-/// has begun, and what others have written, as standard error may.
-pub fn pick_out<'a>(held: &[u8], lines: impl DoubleEndedIterator<Item = &'a [u8]>) -> (usize, Vec<u8>) {
-    let (mut lines, all) = (lines.rev().peekable(), Vec::from_iter(held.split_inclusive(|&byte| byte == b'\n')));
-    let mut rest = Vec::from_iter(all.iter().copied().rev().filter(|it| lines.next_if_eq(it).is_none()));
-    rest.reverse();
-    (all.len() - rest.len(), rest.concat())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_whole_lines_of_our_own_are_taken_back() {
-        let cases = [
-            ("open\nreopen\nshut\n", 3, ""),
-            ("open\nshut\n", 1, "open\n"),
-            ("\nreopen\nwarning\nshut\nwarning\n", 2, "\nwarning\nwarning\n"),
-            ("t\n", 0, "t\n"),
-            ("", 0, ""),
-        ];
-        for (held, count, rest) in cases {
-            let lines = ["open\n", "reopen\n", "shut\n"].map(str::as_bytes);
-            assert_eq!(pick_out(held.as_bytes(), lines.into_iter()), (count, rest.into()), "{held:?}");
-        }
-    }
 }

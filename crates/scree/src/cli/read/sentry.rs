@@ -1,43 +1,57 @@
 //! A process that takes the read's offers back if the read cannot, because it is killed or stopped.
 //!
-//! It ends a read that is still stopped when an offer ceases to hold. One that woke would take the line for read.
+//! It shares the read's claim on the pipe, so no other read writes there before it is done. It ends a read that is still
+//! stopped when an offer ceases to hold. One that woke would write the line late or take it for read, and a standby may need
+//! the pipe.
 
-use std::cmp::max_by_key;
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use nix::sys::signal::{SigSet, Signal, kill};
 use nix::unistd::Pid;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{MemfdFlags, OFlags, memfd_create};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::ioctl_fionread;
 use scree_base::encode;
 
+use super::claim::is_awaited;
 use super::consumer::state_of;
-use super::pipe::{empty, pick_out, reopen};
 use super::signals::ENDING;
 use super::warden::Warden;
+use super::withdrawal::{Withdrawal, last_written, pick_out};
 
 /// It acts up to so much too early.
 const LOOK_GAP: Duration = Duration::from_millis(50);
+/// For a read that is held up otherwise than by a signal, as by a debugger.
+const IDLE_LOOKS_MAX: u32 = 10;
+/// A kill can cut the write of a list short, so a new one never covers the last. The file is sparse.
+const LIST_PLACES: [u64; 2] = [1 << 12, 1 << 26];
 
 pub struct Sentry {
-    _process: Warden,
-    /// The [`Stakes`], and then the lines that were on offer at the last write to the pipe.
+    process: Warden,
+    /// The [`Stakes`], and further on the lines that were on offer at the last write to the pipe.
     orders: File,
+    list_place: u64,
 }
 
-/// When the first offer ceases to hold in Unix microseconds, how many of the last lines are still on offer, and how many of
-/// those are just being written.
-type Stakes = [u64; 3];
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Stakes {
+    /// When the first offer ceases to hold.
+    until_unix_us: u64,
+    list_place: u64,
+    /// How many of the list's last lines are still on offer.
+    offered: u64,
+    /// How many of those are just being written.
+    unwritten: u64,
+}
 
-/// Its standard input ends with the read, its output is the orders, and its error output is the path of the pipe.
+/// Its standard input ends with the read and is the siding, its output is the pipe, and its error output is the orders.
 #[derive(clap::Args)]
 pub struct Guard {
     #[arg(value_parser = clap::value_parser!(i32).range(1..))]
@@ -45,80 +59,88 @@ pub struct Guard {
 }
 
 impl Sentry {
-    pub fn start(pipe_path: BorrowedFd) -> io::Result<Sentry> {
+    pub fn start(claim: BorrowedFd) -> io::Result<Sentry> {
         let orders = File::from(memfd_create("scree offers", MemfdFlags::CLOEXEC)?);
-        let outputs = [orders.try_clone()?.into(), pipe_path.try_clone_to_owned()?.into()];
-        let _process = Warden::spawn(["guard", &std::process::id().to_string()], outputs)?;
-        Ok(Sentry { _process, orders })
+        let outputs = [claim.try_clone_to_owned()?.into(), orders.try_clone()?.into()];
+        let process = Warden::spawn(["guard", &std::process::id().to_string()], outputs)?;
+        Ok(Sentry { process, orders, list_place: LIST_PLACES[0] })
     }
 
     /// Follows each change of the offers, and precedes the write of the last `unwritten` of them.
     pub fn brief<'a>(
-        &self,
+        &mut self,
         left: Duration,
         offers: impl ExactSizeIterator<Item = &'a [u8]>,
         unwritten: usize,
     ) -> io::Result<()> {
-        let stakes: Stakes = [unix_us_after(left), offers.len() as u64, unwritten as u64];
-        let bytes = if unwritten == 0 { encode(&stakes) } else { encode(&(stakes, Vec::from_iter(offers))) };
-        self.orders.write_all_at(&bytes, 0)
+        let offered = offers.len() as u64;
+        if unwritten > 0 {
+            self.list_place = LIST_PLACES[usize::from(self.list_place == LIST_PLACES[0])];
+            self.orders.write_all_at(&encode(&Vec::from_iter(offers)), self.list_place)?;
+        }
+        let (until_unix_us, list_place, unwritten) = (unix_us_after(left), self.list_place, unwritten as u64);
+        self.orders.write_all_at(&encode(&Stakes { until_unix_us, list_place, offered, unwritten }), 0)
+    }
+
+    /// Takes back as many of the last offers as the program has not begun to read. Also gives what others had written to
+    /// the pipe, which is to go back there.
+    pub fn withdraw<'a>(
+        &mut self,
+        pipe: BorrowedFd,
+        offers: impl DoubleEndedIterator<Item = &'a [u8]>,
+    ) -> io::Result<(usize, Vec<u8>)> {
+        let withdrawal = Withdrawal::begin(pipe, self.process.input())?;
+        let (count, rest) = pick_out(withdrawal.held(), offers);
+        let rest = withdrawal.return_front(&rest).to_vec();
+        // With the siding empty, the sentry would begin anew, and could take that front for an offer.
+        self.brief(Duration::MAX, std::iter::empty(), 0)?;
+        withdrawal.end().map(|()| (count, rest))
     }
 }
 
 impl Guard {
     pub fn run(self) -> Result<()> {
         SigSet::from_iter(ENDING).thread_block()?;
-        let (input, orders) = (io::stdin(), File::from(io::stdout().as_fd().try_clone_to_owned()?));
-        let (pipe, gap) = (io::stderr(), LOOK_GAP.try_into()?);
-        while poll(&mut [PollFd::new(&input, PollFlags::IN)], Some(&gap)) != Ok(1) {
-            let mut until = [0; size_of::<u64>()];
-            let is_due =
-                orders.read_exact_at(&mut until, 0).is_ok() && u64::from_le_bytes(until) < unix_us_after(LOOK_GAP);
-            if is_due && state_of(Path::new(&format!("/proc/{}", self.read))) == Some('T') && has_unread(pipe.as_fd()) {
+        let orders = File::from(io::stderr().as_fd().try_clone_to_owned()?);
+        let (input, pipe, gap) = (io::stdin(), io::stdout(), LOOK_GAP.try_into()?);
+        let (process, mut idle_looks) = (PathBuf::from(format!("/proc/{}", self.read)), 0);
+        while poll(&mut [PollFd::new(&input, PollFlags::empty())], Some(&gap)) != Ok(1) {
+            let due = Stakes::read(&orders).ok().filter(|it| it.until_unix_us < unix_us_after(LOOK_GAP));
+            // One that only waits for a core will see to its offers as soon as this process could.
+            let state = due.as_ref().and_then(|_| state_of(&process)).filter(|&state| state != 'R');
+            idle_looks = if state.is_some() { idle_looks + 1 } else { 0 };
+            if (state == Some('T') || idle_looks > IDLE_LOOKS_MAX)
+                && (due.is_some_and(|it| it.unwritten > 0) || ioctl_fionread(&pipe)? > 0 || is_awaited(pipe.as_fd()))
+            {
                 kill(Pid::from_raw(self.read), Signal::SIGKILL).ok();
             }
         }
-        take_back(orders, pipe.as_fd())
+        take_back(orders)
     }
 }
 
-fn has_unread(pipe_path: BorrowedFd) -> bool {
-    reopen(pipe_path, OFlags::RDONLY).and_then(ioctl_fionread).is_ok_and(|bytes| bytes > 0)
+impl Stakes {
+    fn read(orders: &File) -> io::Result<Stakes> {
+        let mut bytes = [0; size_of::<Stakes>()];
+        orders.read_exact_at(&mut bytes, 0).and_then(|()| Stakes::try_from_slice(&bytes))
+    }
 }
 
-fn take_back(mut orders: File, pipe_path: BorrowedFd) -> Result<()> {
-    let mut bytes = Vec::new();
-    orders.rewind().and_then(|()| orders.read_to_end(&mut bytes))?;
-    // What follows them is left from longer orders.
-    let ([_, offered, unwritten], lines) = <(Stakes, Vec<Vec<u8>>)>::deserialize(&mut &bytes[..])?;
-    let lines = &lines[lines.len().saturating_sub(offered as usize)..];
-    if lines.is_empty() {
+fn take_back(mut orders: File) -> Result<()> {
+    let Stakes { list_place, offered, unwritten, .. } = Stakes::read(&orders)?;
+    let mut pipe = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if offered == 0 {
         return Ok(());
     }
-    // First, so that a program in mid-line does not find the end of its input.
-    let mut pipe = File::from(reopen(pipe_path, OFlags::WRONLY)?);
-    Ok(pipe.write_all(&rest_of(&empty(pipe_path)?, lines, unwritten as usize))?)
-}
-
-/// The last write has happened whole or not at all, and the true account explains more lines.
-fn rest_of(held: &[u8], lines: &[Vec<u8>], unwritten: usize) -> Vec<u8> {
-    let pick = |written: usize| pick_out(held, lines[..written].iter().map(Vec::as_slice));
-    max_by_key(pick(lines.len().saturating_sub(unwritten)), pick(lines.len()), |&(count, _)| count).1
+    orders.seek(SeekFrom::Start(list_place))?;
+    let lines = Vec::<Vec<u8>>::deserialize_reader(&mut io::BufReader::new(orders))?;
+    let lines = &lines[lines.len().saturating_sub(offered as usize)..];
+    let withdrawal = Withdrawal::begin(pipe.as_fd(), io::stdin().as_fd())?;
+    let written = last_written(withdrawal.held(), lines, unwritten as usize);
+    let (_, rest) = pick_out(withdrawal.held(), written.iter().map(Vec::as_slice));
+    Ok(pipe.write_all(&rest)?)
 }
 
 fn unix_us_after(wait: Duration) -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(wait).as_micros().try_into().unwrap_or(u64::MAX)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_gap_is_left_whether_or_not_the_last_write_has_happened() {
-        let lines = ["open\n", "shut\n", "open\n"].map(Vec::from);
-        for held in ["open\nshut\n", "shut\n", "open\nshut\nopen\n", "shut\nopen\n"] {
-            assert_eq!(rest_of(held.as_bytes(), &lines, 1), b"", "{held:?}");
-        }
-    }
 }

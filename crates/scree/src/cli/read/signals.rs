@@ -2,10 +2,20 @@
 
 use std::fs;
 
-use nix::sys::signal::{SigSet, Signal, raise};
+use anyhow::Result;
+use nix::sys::signal::{SigSet, SigmaskHow, Signal, raise};
+use scree_node::process::{await_log, write_in_background};
 use tokio::task::spawn_blocking;
 
 pub const ENDING: [Signal; 4] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM];
+
+/// A hung standard error must not hold up a line that is judged, or one that is to be taken back. The thread that waits for
+/// it instead takes no signals.
+pub fn start_log() -> Result<()> {
+    let mask = SigSet::all().thread_swap_mask(SigmaskHow::SIG_BLOCK)?;
+    write_in_background()?;
+    Ok(mask.thread_set_mask()?)
+}
 
 /// From now on they go to `handle`, unless they are ignored, as under `nohup`. The thread that prints must call it.
 pub fn catch(handle: impl Fn(Signal) + Send + 'static) -> nix::Result<()> {
@@ -19,6 +29,7 @@ pub fn catch(handle: impl Fn(Signal) + Send + 'static) -> nix::Result<()> {
 
 /// Whoever sent it sees that it has ended this process.
 pub fn end_by(signal: Signal) -> nix::Result<()> {
+    await_log();
     raise(signal)?;
     SigSet::from(signal).thread_unblock()
 }

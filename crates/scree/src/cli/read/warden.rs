@@ -3,6 +3,7 @@
 //! The kernel's parent-death signal would not reach what the program has started.
 
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
@@ -33,6 +34,10 @@ impl Warden {
         let mut command = Command::new("/proc/self/exe");
         command.arg0("scree").args(words).process_group(0);
         command.stdin(Stdio::piped()).stdout(stdout).stderr(stderr).spawn().map(Warden)
+    }
+
+    pub fn input(&self) -> BorrowedFd<'_> {
+        self.0.stdin.as_ref().expect("it is piped until the wait").as_fd()
     }
 }
 
