@@ -1,12 +1,17 @@
-"""Evidence against relays that really offend."""
+"""Evidence against relays, on its way to the other end."""
 
 import json
 import re
 from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from itertools import count
 from pathlib import Path
+from threading import Thread
+from urllib.request import Request, urlopen
 
+import pytest
 import scree
-from conftest import Mesh, eventually, fetch
+from conftest import Mesh, PlainMesh, eventually, fetch, run_scree
 
 RELAYS = ["r0", "r1", "r2"]
 
@@ -44,3 +49,34 @@ def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: E
         mesh.inject("heal", relays=RELAYS)
     cases = convicted()
     eventually(lambda: lists_all(mesh.receiver_admin, cases))
+
+
+@pytest.mark.parametrize(("does_it_cross", "code", "words"), [(True, 0, "convicted after"), (False, 1, "may lack")])
+def test_a_drain_waits_only_for_the_cases_that_were_listed_when_all_was_saved(
+    plant: PlainMesh, stack: ExitStack, does_it_cross: bool, code: int, words: str
+) -> None:
+    """A proxy adds a case to each of the sender's statuses, and the last three have never crossed."""
+    listed = count(10)
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            headers = {name: value for name, value in self.headers.items() if name.lower() != "host"}
+            with urlopen(Request(f"http://{plant.sender_admin}{self.path}", None, headers, method=self.command)) as it:
+                body = it.read()
+            if self.path.startswith("/status"):
+                status, cases = json.loads(body), next(listed)
+                status["cases"] = {"listed": cases, "copied": cases - 3 if does_it_cross else 7}
+                status["findings"].append({"health": "warning", "reason": "evidence_uncopied", "words": "It lags."})
+                body = json.dumps(status).encode()
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(body)
+
+        do_POST = do_GET
+
+    eventually(lambda: run_scree("status", "--at", plant.sender_admin).returncode == 0)
+    server = stack.enter_context(HTTPServer(("127.0.0.1", 0), Proxy))
+    Thread(target=server.serve_forever).start()
+    stack.callback(server.shutdown)
+    drain = run_scree("drain", "--wait", "5", "--at", f"127.0.0.1:{server.server_port}")
+    assert (drain.returncode, words in drain.stderr) == (code, True), drain.stderr

@@ -10,7 +10,7 @@ New cases put off the question by at most 4 s. A question after each case was re
 Exit code 0 means what it did: all that was listed when the messages were saved is at the receiver. A case could always follow the drain's last look. The status still warns of any that is uncopied.
 
 **Tests.** `relays_that_offend_in_turn_do_not_hold_up_a_drain` was expected to fail. It now demands at every step that the count covers all cases over 5 s old, and none that the receiver lacks.
-No test plays the command itself among such relays.
+`tests/test_evidence.py` plays the command behind a proxy that makes up such counts. Nothing plays it among real offenders.
 
 ## Two kinds of evidence that did not cross
 

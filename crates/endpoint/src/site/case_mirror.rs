@@ -208,8 +208,9 @@ impl CaseMirror {
         self.chosen.iter().filter(move |(id, _)| is_lacking(*id)).map(|(_, kept)| kept)
     }
 
+    /// The receiver repeats its question, so on a slow path that must not go before its cases.
     fn must_ask(&self, now: Instant) -> bool {
-        self.ask_by.is_some_and(|at| at <= now)
+        self.ask_by.is_some_and(|at| at <= now) && (self.is_sender || self.owed().next().is_none())
     }
 
     fn owed(&self) -> impl Iterator<Item = CaseId> {
@@ -363,7 +364,7 @@ mod tests {
     fn a_case_of_the_receivers_does_not_wait_for_the_senders_next_digest() {
         let mut ends = [true, false].map(End::new);
         meet(&mut ends, || false);
-        let (begin, mut notes) = (ends[0].0.digest_at - Duration::from_secs(100), 0);
+        let (begin, mut notes) = (Instant::START + (ends[0].0.digest_at.since_start() - Duration::from_secs(100)), 0);
         ends[1].store(begin, &[offence(0, 0)]);
         for (second, from) in (0..60).cartesian_product([0, 1]) {
             let now = begin + Duration::from_secs(second);

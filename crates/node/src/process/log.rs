@@ -77,7 +77,8 @@ pub fn await_log() {
     drop(CHANGED.wait_while(lock(), is_busy));
 }
 
-pub(super) fn flush() {
+/// For a process that is about to end, and must do so even if standard error hangs.
+pub fn flush() {
     drop(CHANGED.wait_timeout_while(lock(), LAST_WORDS_WAIT_MAX, is_busy));
 }
 

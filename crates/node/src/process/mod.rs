@@ -17,7 +17,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 
 pub use self::advice::{advice_for, dedicate_thread};
-pub use self::log::{await_log, is_log_behind, last_words, log_to_stderr, printable, say, write_in_background};
+pub use self::log::{
+    await_log, flush as flush_log, is_log_behind, last_words, log_to_stderr, printable, say, write_in_background,
+};
 
 /// Gets a byte for each SIGHUP from the very start, so that none is lost while a node is still reading its files.
 static HANGUPS: OnceLock<UnixStream> = OnceLock::new();

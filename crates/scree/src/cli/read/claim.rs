@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use rustix::fs::{FlockOperation, OFlags, fcntl_lock, flock};
 use rustix::io::Errno;
 
-use super::pipe::reopen;
+use super::ends::reopen;
 
 pub struct Claim {
     /// A write end that no other read has inherited. The lock lasts until the sentry has closed it too.

@@ -5,6 +5,7 @@ mod claim;
 mod consumer;
 mod delivery;
 mod doubt;
+mod ends;
 mod format;
 mod pipe;
 mod program;

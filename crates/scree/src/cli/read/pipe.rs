@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Stdout};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -10,12 +10,13 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FileType, Mode, OFlags, fstat, open};
-use rustix::io::{Errno, ioctl_fionread};
+use rustix::io::ioctl_fionread;
 use rustix::param::page_size;
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use rustix::stdio::dup2_stdout;
 
 use super::claim::Claim;
+use super::ends::reopen;
 use super::signals::ENDING;
 use crate::cli::whole_lines::{self, LOOK_GAP_MAX, Looks, is_closed, kind_of, pipe_room};
 
@@ -154,8 +155,4 @@ impl Output {
         let end = self.pipe.as_ref().and_then(|pipe| reopen(pipe.path.as_ref()?.as_fd(), OFlags::WRONLY).ok());
         end.is_some_and(|end| !is_closed(&end, Duration::ZERO))
     }
-}
-
-pub fn reopen(path: BorrowedFd, access: OFlags) -> Result<OwnedFd, Errno> {
-    open(format!("/proc/self/fd/{}", path.as_raw_fd()), access | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())
 }

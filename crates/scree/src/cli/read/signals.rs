@@ -4,7 +4,7 @@ use std::fs;
 
 use anyhow::Result;
 use nix::sys::signal::{SigSet, SigmaskHow, Signal, raise};
-use scree_node::process::{await_log, write_in_background};
+use scree_node::process::{flush_log, write_in_background};
 use tokio::task::spawn_blocking;
 
 pub const ENDING: [Signal; 4] = [Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM];
@@ -29,7 +29,7 @@ pub fn catch(handle: impl Fn(Signal) + Send + 'static) -> nix::Result<()> {
 
 /// Whoever sent it sees that it has ended this process.
 pub fn end_by(signal: Signal) -> nix::Result<()> {
-    await_log();
+    flush_log();
     raise(signal)?;
     SigSet::from(signal).thread_unblock()
 }

@@ -11,7 +11,7 @@ use rustix::fs::OFlags;
 use rustix::io::{Errno, ioctl_fionread, read};
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, pipe_with, splice, tee};
 
-use super::pipe::reopen;
+use super::ends::reopen;
 
 pub struct Withdrawal {
     pipe: OwnedFd,
