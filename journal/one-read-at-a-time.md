@@ -46,6 +46,7 @@ If the user's pipes are at the kernel's limit, so that the siding cannot grow, t
 
 The sentry killed only a read that a signal had stopped, and only with a line in the pipe. It now also kills one whose write is overdue, and after half a second one that sleeps, or that a debugger holds.
 It spares one that is only waiting for a core. Killing that too was rejected, since a heartbeat lives for 500 ms, and a busy machine would end healthy reads.
+A first form counted the time for which orders were *about* to be due, and killed a healthy read whose lines all expire in turn. That has a test.
 
 The read's words go to a queue that skips nothing, since they name the messages that are left out. The read waits for that queue whenever it has nothing on offer.
 
@@ -58,4 +59,5 @@ Commit d9206f27 told the sentry before it let a signal in. That was right, and e
 - Another *program* takes no claim. If it writes to the pipe while the read has offers there, or before a dead read's sentry is done, its lines can be reordered or taken.
 - A read that is stopped in a write of lasting lines, or while it waits for its turn, holds up another read of that pipe, which says so.
 - A stop that ends within the sentry's 50 ms, or another hold-up of under half a second, can make a line that much late.
-- Each write costs three more system calls, and each take-back about fifteen. Their time was not measured.
+- Each write costs three more system calls, and each take-back about fifteen. Lines that go singly came at 15,000 a second, against 17,500, and with `--batch 1000` at about 500,000 both ways.
+  That is a dev build against the earlier release build, three reads of 50,000 lines each, on a busy host.

@@ -28,13 +28,13 @@ def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: E
     routes = [["sender", relay, "receiver"] for relay in RELAYS]
     mesh = Mesh(stack, folder, routes, 1000, streams={"history": {"from": "sender", "class": "live"}})
     site, table = folder / "mesh/sender", "[endpoint.streams.history]\n"
-    eventually((site / "data/stream-history").exists)
+    mesh.await_findings()
     mesh.inject("kill", nodes=["sender"])
-    for own, place in [("history.data", "data"), ("history.anchor", "*anchor*")]:
+    for own, place in [("history-data", "data"), ("history-anchor", "*anchor*")]:
         next(site.glob(f"{place}/stream-history")).rename(site / own)
     config = (site / "config.toml").read_text()
     (site / "config.toml").write_text(
-        config.replace(table, f'{table}data = "history.data"\nanchor = "history.anchor"\n')
+        config.replace(table, f'{table}data = "history-data"\nanchor = "history-anchor"\n')
     )
     (site / "data").rename(site / "away")
     (site / "data").touch()

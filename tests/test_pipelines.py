@@ -563,6 +563,16 @@ def test_a_read_that_is_held_up_after_its_verdict_does_not_write_the_line_late(
     assert lines.readline() in [b"last\n", b""]
 
 
+def test_a_read_whose_lines_are_all_about_to_expire_is_not_taken_for_hung(plant: PlainMesh, stack: ExitStack) -> None:
+    read = follow(stack, plant, "--batch", "1")
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        for number in range(300):
+            producer.send(b"open", attributes=scree.attributes(valid_for=3 + number / 100))
+    time.sleep(6.5)
+    send_lines(plant, "other", [b"last"], None)
+    assert b"last\n" in read.stdout
+
+
 def hung_stderr(stack: ExitStack) -> tuple[IO[bytes], IO[bytes]]:
     words, writing = open_pipe(stack)
     os.write(writing.fileno(), bytes(fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ)))

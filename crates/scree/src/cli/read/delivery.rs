@@ -272,8 +272,9 @@ impl<'a> Delivery<'a> {
     fn next_lines(&mut self) -> Result<Option<Vec<u8>>> {
         let (owed, earlier) = (self.answers.as_ref().map_or(0, Answers::owed), self.offered.len());
         let (mut portion, has_next) = (Portion { owed, earlier, ..Portion::default() }, self.judge_next().is_some());
-        let may_write = has_next && self.output.claim().is_none_or(Claim::ask);
-        while let Some(verdict) = self.judge_next().filter(|_| may_write) {
+        // Nothing is written behind a full batch.
+        let may_go_on = has_next && (earlier >= self.batch() || self.output.claim().is_none_or(Claim::ask));
+        while let Some(verdict) = self.judge_next().filter(|_| may_go_on) {
             match self.add(&mut portion, verdict) {
                 Ok(true) => {}
                 Ok(false) => break,

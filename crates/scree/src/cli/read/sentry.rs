@@ -108,7 +108,9 @@ impl Guard {
             let due = Stakes::read(&orders).ok().filter(|it| it.until_unix_us < unix_us_after(LOOK_GAP));
             // One that only waits for a core will see to its offers as soon as this process could.
             let state = due.as_ref().and_then(|_| state_of(&process)).filter(|&state| state != 'R');
-            idle_looks = if state.is_some() { idle_looks + 1 } else { 0 };
+            // A healthy read whose lines are short-lived is always about to be due, and never overdue for long.
+            let is_overdue = due.as_ref().is_some_and(|it| it.until_unix_us < unix_us_after(Duration::ZERO));
+            idle_looks = if state.is_some() && is_overdue { idle_looks + 1 } else { 0 };
             if (state == Some('T') || idle_looks > IDLE_LOOKS_MAX)
                 && (due.is_some_and(|it| it.unwritten > 0) || ioctl_fionread(&pipe)? > 0 || is_awaited(pipe.as_fd()))
             {
