@@ -53,3 +53,29 @@ So the test guards the outcome, and not the patience, whose gain showed on real 
 | Three tests of the page, with the relays' new states | Yes. *Degraded* is wider than *suspected*, but the sentence that suspects the relay is still demanded. Nine marks that are *up* is stricter |
 | The metrics that the alerts use, without the providers' | Yes for today's two, which `test_page.py` names. A third would go unchecked |
 | The evacuation's spare ports; the witness, the trial and the simulator with further streams; the lab's foretold events | Yes. `main` has the same loads, excuses and random draws, and a relay counts as corrupt from the time at which that was due |
+
+## The changes that followed
+
+These came with the last mends of the router, the pacer and `scree read`. The tests and the product's changes were read, and none of those tests was played.
+
+| test | as strict? |
+|---|---|
+| `that_path_has_no_long_gap_on_any_seed` | Stricter. It is no longer an expected failure, so 30 s is enforced again, on 24 seeds, and the bound of 40 s is gone |
+| `the_search_gives_way...` | Stricter: the hard bounds on 32 seeds, and the count of 4 in 32 that was an expected failure |
+| `a_stream_keeps_up_although...`, `..._long_pause_on_every_seed` | The first now fails on a violation, and the second looks for a miss among 200 seeds |
+| `relays_that_offend_in_turn_do_not_hold_up_a_drain` | Stricter. At each step the count of copied cases has to cover all that are 5 s old, and none that the receiver lacks |
+| `no_gap_is_left_whether_or_not...` | Stricter. Its successor tries every list of up to four lines, with the program at every byte |
+| `going_back_to_a_senders_folder_of_format_2...` | Yes. It waits until the receiver shows the stop, as an operator has to, and demands the same |
+| `restate_vouches_for_no_file...`; two tests of `delays.rs` | One more case; the same assertions |
+| `a_task_moves_while_its_usual_thread_would_be_full...` | It went with its mechanism |
+
+The reading found no loss. It found that a hung standard error kept SIGTERM from ending a read, which is mended, and that a stopped read holds up the others in its pipe, which the reference now says.
+
+It also found that the pacer's leeway for jitter has no bound, and that a line whose rate varies feeds it with bulk's own queue. In the pacer's model of a line of 20 Mbit/s, over 120 s and on one seed:
+
+| the rate is drawn | the queue's p99 without leeway | with its first form |
+|---|---|---|
+| from 50 to 100%, every 50 ms | 48 ms | 101 ms |
+| from 20 to 100%, every 100 ms | 114 ms | 591 ms |
+
+The form that landed has half the gain, and gives none while pings show that an end's line is full.
