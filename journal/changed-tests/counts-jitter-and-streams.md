@@ -73,9 +73,9 @@ The reading found no loss. It found that a hung standard error kept SIGTERM from
 
 It also found that the pacer's leeway for jitter has no bound, and that a line whose rate varies feeds it with bulk's own queue. In the pacer's model of a line of 20 Mbit/s, over 120 s and on one seed:
 
-| the rate is drawn | the queue's p99 without leeway | with its first form |
-|---|---|---|
-| from 50 to 100%, every 50 ms | 48 ms | 101 ms |
-| from 20 to 100%, every 100 ms | 114 ms | 591 ms |
+| the rate is drawn | the queue's p99 without leeway | with its first form | with the form that landed |
+|---|---|---|---|
+| from 50 to 100%, every 50 ms | 48 ms | 101 ms | 81 ms |
+| from 20 to 100%, every 100 ms | 114 ms | 591 ms | 337 ms |
 
-The form that landed has half the gain, and gives none while pings show that an end's line is full.
+That form also gives none while pings show that an end's line is full, which this model leaves out. So the cost remains for a link further on. With 200 ms of jitter, it raises the use of the line from 58 to 76%.
