@@ -17,3 +17,6 @@ These ran d9206f27 without link-time optimisation, on four cores of a busy machi
 | Four streams at rest for 15 s, and then a kill, an empty disk, a freeze or all but one path stopped, with single ends and groups | No finding at rest. The next message of each stream was saved within 2 s. One `send` began before its sender listened, and failed as documented |
 | Heartbeats of a resting stream, for 40 s | 252 to 256 ms old, as in 0.5.0. At a load average of over 100 some were up to 846 ms old |
 | `bench/soak field --seconds 70` (64009), at a load average of 200 | All 2,800,000 messages were right. It fell 47 s behind |
+| 69 upgrades from 0.5.0 or 0.4.0 in which an end or a member also got an empty or old folder: before it, amid the old program's backfill, or after a killed first start. Some had up to 2,000 unsaved messages | 68 came up whole by themselves. In the other a receiver group of 0.4.0, which has no anchors, was restored whole and the sender restarted too. Both stopped as documented, and after an overrule all 9,000 messages were there |
+| Backups of two streams while both were pruned, with single ends and groups | 24 of 24 were whole, and 12 were restored. None of 50 that were sent SIGKILL verified with a stream missing, and all 14 on a disk too small failed. 0.5.0 refused the new folders |
+| The 50 drills, two at a time, at a load average of 80 to 400 | 48 held. `lossy-siege` fell behind, and its backfill did not end in 90 s; the receiver's log reached the last position that was called saved. `site-lost` [was out of date](changed-tests/site-lost-drill.md) |

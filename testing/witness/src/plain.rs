@@ -228,6 +228,12 @@ impl Mesh {
             .arg(self.path(node, "config.toml")))
     }
 
+    /// Submits what the running sender has set aside, if anything.
+    pub fn salvage(&self) -> Result<()> {
+        let options = ["salvage", "--submit", "--at", &self.admin(SENDER), "--config"];
+        run(program("scree")?.args(options).arg(self.path(SENDER, "config.toml")))
+    }
+
     pub fn wipe(&self, node: &str) -> Result<()> {
         fs::remove_dir_all(self.path(node, "data"))?;
         Ok(fs::create_dir(self.path(node, "data"))?)

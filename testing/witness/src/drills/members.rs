@@ -111,6 +111,10 @@ pub fn site_lost(scene: &mut Scene) -> Result<()> {
                 clients.await_progress(2000)?;
             }
             mesh.kill(LEFT)?;
+            if goes_back && end == SENDER {
+                // The producers have resent it all, so this must end the warning and double nothing.
+                mesh.salvage()?;
+            }
             mesh.await_two_copies()?;
             doubt_disk(&clients, end, false);
         }
