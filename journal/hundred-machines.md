@@ -114,3 +114,8 @@ The hosts' 40% of idle time looked like room that more lanes and a wider window 
 The stock looked like what the prototype had and this router lacks, and it gained nothing. The prototype's two good runs were on other seeds and machines, and remain unexplained.
 
 Next, run the plain router and the best row above in turn on one set of machines, three times each. Then make a link's first packets cheaper, since each relay process learns every host's MTU for itself.
+
+## With the finished router
+
+**The questions.** Only drafts of the router have run here, and the receiver then [flooded after each conviction](the-receivers-floods.md), which is dearest on crowded cores. Does the last build hold the rate, and at what p99?
+And with 128 neighbours at each end, how soon is it back at 30,000 a second once the busiest 42 machines are lost? One machine has neither the tunnels nor the stolen time.
