@@ -156,6 +156,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A read lost, tore, reordered and gave late lines in a pipe](../one-read-at-a-time.md)
 - [Relays that offended in turn held up a drain, and two kinds of evidence did not cross](offenders-hold-up-a-drain.md)
 - [Six tests failed once each: five on a stalled disk, and one by a race of its own](tests-that-failed-once.md)
+- [A former leader kept a further stream's window in its status](former-leader-keeps-its-window.md)
 
 ### Found since cdcd9d7f
 

@@ -1,6 +1,8 @@
 //! Sites that are groups of three.
 
 use std::fs;
+use std::io::Write;
+use std::process::Stdio;
 
 use itertools::Itertools;
 use rustix::process::Signal;
@@ -10,7 +12,7 @@ use super::isolation::give_own_volumes;
 use super::{STREAMS, declare, leave_out, message, read, submit};
 use crate::access::client;
 use crate::groups::{End, RECEIVERS, SENDERS, guard_members};
-use crate::mesh::{Mesh, advised_order, wait_until};
+use crate::mesh::{Mesh, Process, advised_order, wait_until};
 
 fn members(site: &str) -> End {
     if site == "sender" { SENDERS } else { RECEIVERS }
@@ -295,4 +297,20 @@ fn a_stream_is_added_to_groups_that_have_data_one_member_at_a_time() {
     await_well(&mesh);
     assert_holds(&mesh, "main", "receiver", 7);
     assert_holds(&mesh, "results", "sender", 1);
+}
+
+#[test]
+fn a_member_that_has_lost_the_lead_no_longer_counts_a_further_streams_unsaved_messages() {
+    let mut mesh = running();
+    let [leader, next, _] = mesh.await_whole(SENDERS);
+    let unsaved = |mesh: &Mesh| mesh.status(leader)["streams"]["history"]["window"]["messages"].as_u64().unwrap();
+    RECEIVERS.iter().for_each(|member| mesh.kill(member));
+    let mut command = mesh.command(&format!("send --stream history --to {}", mesh.apis("sender")));
+    let mut send = Process(command.stdin(Stdio::piped()).spawn().unwrap());
+    send.0.stdin.take().unwrap().write_all(b"history 2\n").unwrap();
+    wait_until("it is accepted", || unsaved(&mesh) == 1);
+    mesh.succeed(&format!("group handover --to {next} {}", mesh.at(&SENDERS)), "");
+    RECEIVERS.iter().for_each(|member| mesh.start(member));
+    assert!(send.0.wait().unwrap().success());
+    wait_until("the former leader counts none", || unsaved(&mesh) == 0);
 }
