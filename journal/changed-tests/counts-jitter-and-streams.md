@@ -60,7 +60,7 @@ These came with the last mends of the router, the pacer and `scree read`. The te
 
 | test | as strict? |
 |---|---|
-| `that_path_has_no_long_gap_on_any_seed` | Stricter. It is no longer an expected failure, so 30 s is enforced again, on 24 seeds, and the bound of 40 s is gone |
+| `that_path_has_no_long_gap_on_any_seed` | Stricter. It is no longer an expected failure, so 30 s is enforced again, on 24 seeds, and the bound of 40 s is gone. **Seed 48 still pauses for 35 s,** so it holds by its draw, and no expected failure shows that |
 | `the_search_gives_way...` | Stricter: the hard bounds on 32 seeds, and the count of 4 in 32 that was an expected failure |
 | `a_stream_keeps_up_although...`, `..._long_pause_on_every_seed` | The first now fails on a violation, and the second looks for a miss among 200 seeds |
 | `relays_that_offend_in_turn_do_not_hold_up_a_drain` | Stricter. At each step the count of copied cases has to cover all that are 5 s old, and none that the receiver lacks |
