@@ -99,7 +99,10 @@ impl Driven for Sending {
             (self.switchboard, self.has_logged_loss) = Default::default();
             self.gauge.handle_fill(now, Default::default());
         }
-        let Some(sender) = self.leadership.seated.leader_mut() else { return };
+        let Some(sender) = self.leadership.seated.leader_mut() else {
+            // A further stream's lead can outlast the term that it served.
+            return self.gauge.handle_fill(now, Default::default());
+        };
         while let Some((producer, answer)) = sender.poll_answer() {
             self.switchboard.announce(producer, &answer);
         }

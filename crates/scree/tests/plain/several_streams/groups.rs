@@ -84,6 +84,30 @@ fn all_streams_follow_the_sites_leader_when_it_dies_or_hands_over_and_every_disk
 }
 
 #[test]
+fn members_that_have_led_forget_the_window_that_was_full() {
+    let mut mesh = Mesh::init_planned(3, declare);
+    for member in SENDERS {
+        mesh.configure(member, |it| {
+            it.endpoint.as_mut().unwrap().streams.get_mut("history").unwrap().stream.window_messages = 1
+        });
+    }
+    mesh.start_groups();
+    await_well(&mesh);
+    RECEIVERS.into_iter().for_each(|member| mesh.kill(member));
+    wait_until("it is accepted", || {
+        let mut answers = SENDERS.into_iter().flat_map(|member| submit(&mesh, member, vec![message("history", 1)]));
+        answers.any(|answer| answer.accepted_through == 1)
+    });
+    for member in SENDERS.into_iter().chain(SENDERS) {
+        let handover = format!("group handover --to {member} {}", mesh.at(&SENDERS));
+        wait_until("it leads", || mesh.run(&handover, "").status.success());
+        wait_until("its stream follows", || mesh.status(member)["streams"]["history"]["leader"] == member);
+    }
+    RECEIVERS.into_iter().for_each(|member| mesh.start(member));
+    await_well(&mesh);
+}
+
+#[test]
 fn a_follower_serves_no_stream_and_the_whole_site_starts_again_from_cold() {
     let mut mesh = running();
     let [_, follower, _] = mesh.await_whole(SENDERS);
