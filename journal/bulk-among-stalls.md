@@ -52,6 +52,16 @@ After a fall from 20 to 5 Mbit/s, the recall gives up the parts' places, but the
 The simulator preferred half, and real processes did not: their trace shows the second overflow. A pause of 0.8 s or an earlier recall gained nothing. There is one pause in 10 s at most.
 What is left is the window that the transports already hold, 180 ms of the narrowed line, and their repair of its losses.
 
+## The outside check
+
+Each row ran once to its verdict, before with its meshes on a busy disk and now in memory. Commands alone had a p99 of 126 to 138 ms, which widens the margin: the round trip is 36.
+
+| Lines, Mbit/s | Before | Now |
+|---|---|---|
+| 100, four rows | One broke, with 75 to 77% of bulk's rate | All hold: 75 to 79 ms, and 80 to 124% |
+| 20 that fall to 5, four rows | One broke, with 566 and 578 ms | All hold: 151 to 323 ms, and 85 to 96% |
+| 20, four rows | Not run | All held with the median for jitter: 79 to 116 ms, and 94 to 122% |
+
 ## What stands in the way: a link that becomes longer
 
 On real lines of 100 Mbit/s bulk got 35 to 61, where the simulator gives it 84. The check adds its delays to a running mesh, and a link never forgets its shortest round trip. So every ping showed a queue of 18 ms.

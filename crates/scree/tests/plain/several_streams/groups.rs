@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use tonic::Code;
 
 use super::isolation::give_own_volumes;
-use super::{STREAMS, declare, leave_out, message, read, submit};
+use super::{STREAMS, accept, declare, leave_out, message, read, submit};
 use crate::access::client;
 use crate::groups::{End, RECEIVERS, SENDERS, guard_members};
 use crate::mesh::{Mesh, advised_order, wait_until};
@@ -92,17 +92,17 @@ fn members_that_have_led_forget_the_window_that_was_full() {
         });
     }
     mesh.start_groups();
+    let lead = |mesh: &Mesh, member: &str| {
+        let handover = format!("group handover --to {member} {}", mesh.at(&SENDERS));
+        wait_until("it leads", || {
+            mesh.run(&handover, "").status.success() && mesh.status(member)["streams"]["history"]["leader"] == member
+        });
+    };
+    lead(&mesh, "sender");
     await_well(&mesh);
     RECEIVERS.into_iter().for_each(|member| mesh.kill(member));
-    wait_until("it is accepted", || {
-        let mut answers = SENDERS.into_iter().flat_map(|member| submit(&mesh, member, vec![message("history", 1)]));
-        answers.any(|answer| answer.accepted_through == 1)
-    });
-    for member in SENDERS.into_iter().chain(SENDERS) {
-        let handover = format!("group handover --to {member} {}", mesh.at(&SENDERS));
-        wait_until("it leads", || mesh.run(&handover, "").status.success());
-        wait_until("its stream follows", || mesh.status(member)["streams"]["history"]["leader"] == member);
-    }
+    wait_until("it is accepted", || accept(&mesh, "history", 1));
+    SENDERS.into_iter().chain(SENDERS).for_each(|member| lead(&mesh, member));
     RECEIVERS.into_iter().for_each(|member| mesh.start(member));
     await_well(&mesh);
 }
