@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use tonic::Code;
 
 use super::isolation::give_own_volumes;
-use super::{STREAMS, declare, leave_out, message, read, submit};
+use super::{STREAMS, accept, declare, leave_out, message, read, submit};
 use crate::access::client;
 use crate::groups::{End, RECEIVERS, SENDERS, guard_members};
 use crate::mesh::{Mesh, Process, advised_order, wait_until};
@@ -83,6 +83,30 @@ fn all_streams_follow_the_sites_leader_when_it_dies_or_hands_over_and_every_disk
         }
     }
     assert_all_hold(&mesh, seq);
+}
+
+#[test]
+fn members_that_have_led_forget_the_window_that_was_full() {
+    let mut mesh = Mesh::init_planned(3, declare);
+    for member in SENDERS {
+        mesh.configure(member, |it| {
+            it.endpoint.as_mut().unwrap().streams.get_mut("history").unwrap().stream.window_messages = 1
+        });
+    }
+    mesh.start_groups();
+    let lead = |mesh: &Mesh, member: &str| {
+        let handover = format!("group handover --to {member} {}", mesh.at(&SENDERS));
+        wait_until("it leads", || {
+            mesh.run(&handover, "").status.success() && mesh.status(member)["streams"]["history"]["leader"] == member
+        });
+    };
+    lead(&mesh, "sender");
+    await_well(&mesh);
+    RECEIVERS.into_iter().for_each(|member| mesh.kill(member));
+    wait_until("it is accepted", || accept(&mesh, "history", 1));
+    SENDERS.into_iter().chain(SENDERS).for_each(|member| lead(&mesh, member));
+    RECEIVERS.into_iter().for_each(|member| mesh.start(member));
+    await_well(&mesh);
 }
 
 #[test]
