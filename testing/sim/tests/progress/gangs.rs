@@ -75,18 +75,9 @@ fn a_path_of_twelve_seconds_is_soon_used_behind_a_lent_cumulative_ack() {
     }
 }
 
-/// Known issue. Meanwhile a turn of each layer can pass with nothing saved, and the three take 34 s.
 #[test]
-#[should_panic(expected = "nothing was output for")]
 fn that_path_has_no_long_gap_on_any_seed() {
-    for (gap_s, _) in (1..=24).map(twelve_seconds_behind_a_lent_cumulative_ack) {
-        assert!(gap_s <= GAP_S_MAX, "nothing was output for {gap_s:.0} s");
-    }
-}
-
-#[test]
-fn that_path_stands_for_no_more_than_a_turn_of_each_layer() {
-    Draws::play(8, twelve_seconds_behind_a_lent_cumulative_ack).assert_all(|&(gap_s, _)| gap_s < 40.0);
+    Draws::play(24, twelve_seconds_behind_a_lent_cumulative_ack).assert_all(|&(gap_s, _)| gap_s <= GAP_S_MAX);
 }
 
 /// Two relays of the path have 400 more neighbours, which come first in their charters.

@@ -48,6 +48,7 @@ fn unsaved_among_nodes_that_hardly_run(seed: u64, ends_too: bool) -> u64 {
     case.options.seed = seed;
     let mut simulation = case.simulation::<MeshEndpoints>();
     simulation.run_until(40.0);
+    assert_eq!(simulation.figures().violations, [""; 0], "seed {seed}");
     simulation.score().unsaved()
 }
 
@@ -79,15 +80,9 @@ fn search_among_late_answers(seed: u64) -> (u64, u64, u64) {
 
 #[test]
 fn the_search_gives_way_while_all_answers_are_late() {
-    Draws::play(16, search_among_late_answers)
-        .assert_all(|&(floods, trials, unsaved)| floods < 40 && trials < 12_000 && unsaved < 400);
-}
-
-/// Known issue. About one seed in four searches harder than this.
-#[test]
-#[should_panic(expected = "seeds miss")]
-fn it_nearly_always_gives_way_far() {
-    Draws::play(32, search_among_late_answers).assert_all_but(4, |&(floods, trials, _)| floods < 20 && trials < 3000);
+    let draws = Draws::play(32, search_among_late_answers);
+    draws.assert_all(|&(floods, trials, unsaved)| floods < 40 && trials < 12_000 && unsaved < 400);
+    draws.assert_all_but(4, |&(floods, trials, _)| floods < 20 && trials < 3000);
 }
 
 #[test]
@@ -245,7 +240,7 @@ fn so_it_mostly_does_after_a_long_pause() {
 #[should_panic(expected = "it is slow to resume")]
 fn so_it_does_after_a_long_pause_on_every_seed() {
     let is_quick = |seed| saved_after_a_pause(seed, 60)[0] > RESUMED_MESSAGES;
-    assert!((1..=40).into_par_iter().all(is_quick), "it is slow to resume");
+    assert!((1..=200).into_par_iter().all(is_quick), "it is slow to resume");
 }
 
 /// In the first second, and in the first five.

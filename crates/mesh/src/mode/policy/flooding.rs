@@ -102,7 +102,8 @@ impl FloodingPolicy {
         let has_scheduled_mode_sent = std::mem::take(&mut lessons.has_scheduled_mode_sent);
         let is_useless = rate.max(lessons.scheduled_rate) < RATE_SHARE_USELESS * demand.get();
         lessons.favours_router = was_cut_off || is_first && is_useless;
-        let is_slow = rtt.is_none_or(|rtt| rtt > SLOW_ROUND_TRIP);
+        // A turn that ends in a stall counts as slow, however quick a cumulative ACK it was lent at first.
+        let is_slow = rtt.is_none_or(|rtt| rtt > SLOW_ROUND_TRIP) || turn.debt > ROUTER_CREDIT / 2;
         // Only the router can carry a stream that the others are of no use to, and in a siege it may be slow to start.
         // Where flooding is the fastest, or slow to start, two failures in a row would make too long a stall.
         let alternates = !is_useless && (is_slow || is_fastest);
