@@ -183,6 +183,15 @@ fn a_slow_path_behind_a_lent_cumulative_ack_is_found_and_kept() {
 }
 
 #[test]
+fn flooding_that_falls_silent_after_a_lent_cumulative_ack_is_followed_by_only_one_other_layer() {
+    let turns = turns_by(120, |turns, _, progress| {
+        let is_lent = turns.layer() == Flooding && progress.flooding_rtt.is_none();
+        deliver(progress, if is_lent { 10_000 } else { 0 });
+    });
+    assert_eq!(turns[2..7], [(Flooding, 10), (Fast, 16), (Flooding, 10), (Scheduled, 16), (Flooding, 10)]);
+}
+
+#[test]
 fn a_trickle_is_borne_once() {
     let turns = turns(300, |_| [10_000, 10_000, 500_000]);
     assert_eq!(turns[..6], [(Fast, 62), (Scheduled, 60), (Flooding, 10), (Fast, 8), (Flooding, 20), (Scheduled, 16)]);

@@ -64,7 +64,7 @@ impl Policy for FloodingPolicy {
             // Pruned rounds put off the next turn, which therefore doubles from this one's whole length.
             let length = turn.length - turn.heard_after.unwrap_or(turn.length);
             self.length = self.length.max(length * progress.has_choice.into());
-            self.end(turn, history, rtt)
+            self.end(turn, history, progress)
         })
     }
 }
@@ -74,7 +74,8 @@ impl FloodingPolicy {
         self.length.max(self.patience).max(self.trial.length_due())
     }
 
-    fn end(&mut self, turn: &Turn, History { lessons, demand, .. }: &mut History, rtt: Option<Duration>) -> Handover {
+    fn end(&mut self, turn: &Turn, History { lessons, demand, .. }: &mut History, progress: &Progress) -> Handover {
+        let Progress { flooding_rtt: rtt, silence, .. } = *progress;
         // In an outage the patience doubles instead, and a trial would only put off the router's return.
         if lessons.has_delivered {
             self.trial.handle_behind(lessons.unspread);
@@ -102,8 +103,8 @@ impl FloodingPolicy {
         let has_scheduled_mode_sent = std::mem::take(&mut lessons.has_scheduled_mode_sent);
         let is_useless = rate.max(lessons.scheduled_rate) < RATE_SHARE_USELESS * demand.get();
         lessons.favours_router = was_cut_off || is_first && is_useless;
-        // A turn that ends in a stall counts as slow, however quick a cumulative ACK it was lent at first.
-        let is_slow = rtt.is_none_or(|rtt| rtt > SLOW_ROUND_TRIP) || turn.debt > ROUTER_CREDIT / 2;
+        // A turn that ends in silence counts as slow, however quick a cumulative ACK it was lent at first.
+        let is_slow = rtt.is_none_or(|rtt| rtt > SLOW_ROUND_TRIP) || silence > SILENT / 2;
         // Only the router can carry a stream that the others are of no use to, and in a siege it may be slow to start.
         // Where flooding is the fastest, or slow to start, two failures in a row would make too long a stall.
         let alternates = !is_useless && (is_slow || is_fastest);
