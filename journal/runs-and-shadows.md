@@ -71,7 +71,7 @@ Each is one simulated run on a seed that little was tuned on, before the last ch
 | `corvane` | 40, 38 | 39 | | No worse |
 
 The old router's column has modelled links, which are two to three times kinder than `host32`. Of 16 drawn meshes the old router met the targets on 10 and this one on 9, and three timed out for both.
-`needle` is as fast once the path is found, which took 1 to 2 s longer on two seeds of three.
+`needle` is as fast once the path is found, which took 1 to 2 s longer on two seeds of three, [until that was mended](three-regressions.md).
 
 ## What stands in the way
 
