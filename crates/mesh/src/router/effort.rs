@@ -23,6 +23,8 @@ pub struct Effort {
     suspect_until: f64,
     /// A packet that left earlier says nothing new: there has been a cut since, or a later packet was prompt.
     judged_as_of: f64,
+    /// For the first answer to a flood, only the cut counts.
+    cut_at: f64,
     /// The quickest answer of late. The links' own times may all have been taken while their nodes were starved.
     quickest: f64,
     /// The mesh is too large to be flooded unless the stream stalls for long.
@@ -51,6 +53,7 @@ impl Default for Effort {
             flooded_at: 0.0,
             suspect_until: 0.0,
             judged_as_of: 0.0,
+            cut_at: 0.0,
             quickest: f64::INFINITY,
             lacks_floods: false,
             since_brake: f64::INFINITY,
@@ -107,18 +110,22 @@ impl Effort {
         if is_flood && is_late && took - for_links <= due {
             return;
         }
-        if is_flood && sent_at > self.flooded_at {
+        // Relays that stood still answer all at once, old packets and new. So it is chance which comes first, and a flood
+        // that left before a cut does not undo it.
+        let is_news = is_flood && sent_at > self.flooded_at && (is_late || sent_at >= self.cut_at);
+        if is_news {
             (self.flooded_at, self.suspect_until) = (sent_at, if is_late { now + FLOOD_REST_MAX } else { 0.0 });
             self.by_answers = if is_late { self.by_answers } else { (STARVED_CUT * self.by_answers).min(1.0) };
         }
         if !is_late {
             self.judged_as_of = self.judged_as_of.max(sent_at);
-        } else if now < self.suspect_until && sent_at > self.judged_as_of {
+        } else if now < self.suspect_until && sent_at > if is_news { self.cut_at } else { self.judged_as_of } {
             self.cut(now);
         }
     }
 
     fn cut(&mut self, now: f64) {
+        self.cut_at = now;
         (self.by_answers, self.judged_as_of) =
             ((self.by_answers / STARVED_CUT).clamp(STARVED_EFFORT_MIN, STARVED_EFFORT_MAX), now);
     }

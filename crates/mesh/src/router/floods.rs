@@ -14,11 +14,9 @@ use crate::wire::Flood;
 #[derive(Debug, Default)]
 pub struct Floods {
     flooded_at: f64,
-    /// The next waits until then, since the relays were busy when it was due.
-    held_until: f64,
     /// When the frames of all floods so far will have been paid for.
     paid_at: f64,
-    /// How many there have been in this stall, or since they became the widest. Every second one keeps off what is known.
+    /// How many there have been in this stall. Every second one keeps off what is known.
     streak: u32,
     /// The new links that each relay was to dial for the last.
     dials: usize,
@@ -91,33 +89,29 @@ impl Floods {
         let effort = need.effort.for_floods(need.silence.min(map.now - self.answered_at));
         let rest = (cost / effort - cost).min(FLOOD_REST_MAX);
         let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(backoff).max(rest);
+        // Relays that share a host may still be busy with the dials of the last.
+        let is_digesting =
+            need.clear_at < self.flooded_at + FLOOD_INTERVAL * 0.75 && map.now < self.flooded_at + SHORT_MEMORY;
         // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
         let paid_at = self.paid_at.max(map.now - SHORT_MEMORY - need.silence) + cost;
-        if !is_due || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt {
-            return None;
-        }
-        // Relays that share a host may still be busy with the dials of the last. The ping that says otherwise may well end
-        // the stall too. A flood just then would be needless, and so prompt that starved relays would pass for idle ones.
-        if need.clear_at < self.flooded_at + FLOOD_INTERVAL * 0.75 {
-            let wait = (STALLED_RTTS * map.rtt).min(FLOOD_INTERVAL);
-            self.held_until = (map.now + wait).min(self.flooded_at + SHORT_MEMORY);
-        }
-        if need.line.is_full || map.now < self.held_until {
+        if !is_due || need.line.is_full || is_digesting || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt {
             return None;
         }
         let (is_same_stall, is_answered) =
             (map.now - self.flooded_at < need.silence, self.answered_at >= self.flooded_at);
+        self.streak = if is_same_stall { self.streak + 1 } else { 1 };
+        let was_widest = self.dials == FLOOD_LINKS_MAX;
         // Dials are most of the cost, so there are more only while no flood is answered.
-        let dials = match is_same_stall && !is_answered {
-            // Where floods are too dear to follow each other soon, one that falls just short would cost seconds.
-            true if self.dials > FLOOD_DIALS_MIN && cost > FLOOD_INTERVAL => FLOOD_LINKS_MAX,
+        self.dials = match is_same_stall && !is_answered {
             true => (FLOOD_WIDENING * self.dials).clamp(FLOOD_WIDENING * FLOOD_DIALS_MIN, FLOOD_LINKS_MAX),
             false => (FLOOD_DIALS_MIN as f64 * need.effort.for_dials()).round() as usize,
         };
-        // The first over all links bars none, or it might miss a lone path.
-        let is_first = !is_same_stall || dials == FLOOD_LINKS_MAX && self.dials < dials;
-        self.streak = if is_first { 1 } else { self.streak + 1 };
-        (self.flooded_at, self.paid_at, self.dials) = (map.now, paid_at, dials);
+        // Where floods are too dear to follow each other soon, one that just misses a lone path costs seconds. So the
+        // last step is left out, and the first of the widest keeps off nothing.
+        if cost > FLOOD_INTERVAL && self.dials > FLOOD_LINKS_MAX / 2 && !was_widest {
+            (self.dials, self.streak) = (FLOOD_LINKS_MAX, 1);
+        }
+        (self.flooded_at, self.paid_at) = (map.now, paid_at);
         let mut flood = Flood { dials: self.dials as _, ..Flood::default() };
         if self.streak.is_multiple_of(2) {
             bar_known(map, &mut flood, rng);
@@ -159,12 +153,8 @@ mod tests {
     use super::super::Router;
     use super::*;
 
-    fn floods(frames: f64, is_line_clear: bool) -> Vec<(u32, u8)> {
-        floods_in_stall(frames, if is_line_clear { 0 } else { u32::MAX })
-    }
-
     /// The milliseconds into a stall of 100 s at which floods leave, and their dials.
-    fn floods_in_stall(frames: f64, clear_from_ms: u32) -> Vec<(u32, u8)> {
+    fn floods(frames: f64, is_line_clear: bool) -> Vec<(u32, u8)> {
         let ends = [NodeId::SENDER, NodeId::RECEIVER];
         let topology = scree_base::Topology { relays: 1, links: ends.map(|end| (end, NodeId::relay(0))).into() };
         let router = Router::new(&topology, ends, 0);
@@ -172,7 +162,7 @@ mod tests {
         let (mut floods, mut rng) = (Floods::default(), ChaCha8Rng::seed_from_u64(0));
         let poll = |ms: u32| {
             map.now = LONG_MEMORY + f64::from(ms);
-            let clear_at = if ms >= clear_from_ms { map.now } else { 0.0 };
+            let clear_at = if is_line_clear { map.now } else { 0.0 };
             let need = Need { silence: ms.into(), age: ms.into(), line, clear_at, effort: &Effort::default(), frames };
             Some((ms, floods.poll(&map, need, &mut rng)?.dials))
         };
@@ -187,12 +177,7 @@ mod tests {
 
     #[test]
     fn dear_ones_widen_in_fewer_steps() {
-        assert_eq!(floods(32.0 * 600.0, true)[2].1 as usize, FLOOD_LINKS_MAX);
-    }
-
-    #[test]
-    fn data_has_time_to_be_answered_once_the_neighbours_are_heard_again() {
-        assert_eq!(floods_in_stall(100.0, 500)[..2], [(50, 2), (540, 8)]);
+        assert_eq!(usize::from(floods(32.0 * 600.0, true)[2].1), FLOOD_LINKS_MAX);
     }
 
     /// Of 600 relays and of 10,000, with 32 links each.
