@@ -182,6 +182,18 @@ mod tests {
     }
 
     #[test]
+    fn a_flood_that_leaves_just_as_the_relays_wake_does_not_hide_a_late_one() {
+        let answer = |sent_at, is_flood, now| {
+            (now, Answer { sent_at, is_flood, took: now - sent_at, base: 10.0, for_links: 0.0 })
+        };
+        let mut effort = Effort::default();
+        for (now, answer) in [answer(495.0, false, 501.0), answer(100.0, true, 502.0), answer(499.0, true, 505.0)] {
+            effort.handle_answer(now, answer);
+        }
+        assert_eq!(effort.for_floods(0.0), STARVED_EFFORT_MAX);
+    }
+
+    #[test]
     fn all_that_one_pause_has_held_up_counts_once() {
         assert_eq!(effort_after(&[(true, 5000.0), (true, 4500.0), (false, 4000.0)]), STARVED_EFFORT_MAX);
     }
