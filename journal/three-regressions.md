@@ -17,9 +17,9 @@ ends with 10 s of silence. **Such a turn now counts as slow, so only one other l
 | A pause counts once | At most 1 of 12 | 30 s | 1 of 12 |
 | A turn of flooding that ends in debt is slow | 0 of 12 | 27 s | 2 of 12 |
 | Both, with the rejected changes below | 0 of 24 | 28 s | 1 of 24 |
-| **One that ends in silence is slow** | TWELVE |
+| **One that ends in silence is slow** | 1 of 48 | 35 s, and else 28 | 4 of 48 |
 
-The debt also gave the router more time where flooding delivered out of order, which a test forbids. The share is still an expected failure.
+The debt also gave the router more time where flooding delivered out of order, which a test forbids. The share is still an expected failure, and is back at the old router's rate. One seed beyond the test's 24 still has the long gap: seed 48, whose turns alternate as they should and whose receipts pause for at most 26 s. Why its output pauses for longer was not traced.
 
 **The pause is still counted twice.** [The mend](patches/pause-counted-once.patch) draws every run with turns anew, and has not passed all tests by itself. It may also cost some of the share.
 It would matter where the router once carried ten times what the others do, since the new rule does not apply there and the router keeps its 22 s. With a healthy first 10 s, no gap passed 27 s on 8 seeds without either mend.
@@ -50,7 +50,7 @@ The path is found by a flood, and 600 relays can afford one in 1.55 s. The fourt
 | It keeps off relays by their doubt alone | 7 |
 | It keeps off none while floods go unanswered | 5 |
 | It dials all links | 7 |
-| **It dials all links, and keeps off nothing** | 0, and NEEDLE |
+| **It dials all links, and keeps off nothing** | 0, and none of 16 more |
 
 The stream is then 2.1 to 2.5 s behind, against 3.6 to 3.9. The rule holds only where floods are too dear to follow each other soon. A wrong guess: the new doubts were thought to bar honest relays more often.
 On the one seed that was looked at, they were no higher than the old ones.

@@ -55,6 +55,7 @@ Worst first: **3 losses, 2 wrong answers and 3 security holes,** and then the st
 | path | [the scheduled mode's search fills crowded cores after an outage](../spare-time.md#what-failed-and-what-stands-in-the-way) | **none**; `the_router_gets_crowded_machines_back...` shows it with `outage(10)` | the router's own floods are confined now |
 | path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
 | path | [a start among traitors, a gang that strikes after serving, and stolen keys cost about a second](../runs-and-shadows.md#what-stands-in-the-way) | **none** | a report of a loss takes 120 to 180 ms |
+| path | [a path of 12 s behind a lent acknowledgement pauses for 35 s on one seed in 48](../three-regressions.md) | **none**; `that_path_has_no_long_gap_on_any_seed` stops at 24, and it is seed 48 | not traced |
 | path | [an end's return from a pause starves relays that share cores](../endpoint-stages.md) | **none**; `bench/recovery` measures it | [eased in simulation](../spare-time.md) |
 | path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
 | path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |

@@ -53,7 +53,7 @@ After a long pause it is slow on 3 of 40, so 7 may be.
 
 ## Regressions
 
-The first two have [since been mended](../three-regressions.md). The limit of 30 s holds on 24 seeds in a plain test, and the search's plain test has both its hard bounds and its count on 32.
+The first two have [since been mended](../three-regressions.md), but for one seed in 48. The limit of 30 s holds on 24 seeds in a plain test, and the search's plain test has both its hard bounds and its count on 32.
 
 `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_cumulative_ack` was expected to miss its share, and had to keep its gaps within 30 s on the seed that missed. The same case as a workload folder, on seeds 1 to 48:
 
