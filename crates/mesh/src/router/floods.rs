@@ -16,7 +16,7 @@ pub struct Floods {
     flooded_at: f64,
     /// When the frames of all floods so far will have been paid for.
     paid_at: f64,
-    /// How many there have been in this stall.
+    /// How many there have been in this stall. Every second one keeps off what is known.
     streak: u32,
     /// The new links that each relay was to dial for the last.
     dials: usize,
@@ -100,11 +100,17 @@ impl Floods {
         let (is_same_stall, is_answered) =
             (map.now - self.flooded_at < need.silence, self.answered_at >= self.flooded_at);
         self.streak = if is_same_stall { self.streak + 1 } else { 1 };
+        let was_widest = self.dials == FLOOD_LINKS_MAX;
         // Dials are most of the cost, so there are more only while no flood is answered.
         self.dials = match is_same_stall && !is_answered {
             true => (FLOOD_WIDENING * self.dials).clamp(FLOOD_WIDENING * FLOOD_DIALS_MIN, FLOOD_LINKS_MAX),
             false => (FLOOD_DIALS_MIN as f64 * need.effort.for_dials()).round() as usize,
         };
+        // Where floods are too dear to follow each other soon, one that just misses a lone path costs seconds. So the
+        // last step is left out, and the first of the widest keeps off nothing.
+        if cost > FLOOD_INTERVAL && self.dials > FLOOD_LINKS_MAX / 2 && !was_widest {
+            (self.dials, self.streak) = (FLOOD_LINKS_MAX, 1);
+        }
         (self.flooded_at, self.paid_at) = (map.now, paid_at);
         let mut flood = Flood { dials: self.dials as _, ..Flood::default() };
         if self.streak.is_multiple_of(2) {
@@ -167,6 +173,11 @@ mod tests {
     fn floods_widen_slowly_while_the_last_may_still_be_queued() {
         assert_eq!(floods(100.0, true)[..3], [(50, 2), (250, 8), (450, 32)]);
         assert_eq!(floods(100.0, false)[..2], [(50, 2), (4050, 8)]);
+    }
+
+    #[test]
+    fn dear_ones_widen_in_fewer_steps() {
+        assert_eq!(usize::from(floods(32.0 * 600.0, true)[2].1), FLOOD_LINKS_MAX);
     }
 
     /// Of 600 relays and of 10,000, with 32 links each.
