@@ -119,3 +119,15 @@ Next, run the plain router and the best row above in turn on one set of machines
 
 **The questions.** Only drafts of the router have run here, and the receiver then [flooded after each conviction](the-receivers-floods.md), which is dearest on crowded cores. Does the last build hold the rate, and at what p99?
 And with 128 neighbours at each end, how soon is it back at 30,000 a second once the busiest 42 machines are lost? One machine has neither the tunnels nor the stolen time.
+
+**Both targets are missed.** This is d976b022 without link-time optimisation, with flooders, on 100 relay hosts of one core. The sender had 8 cores, and the receiver and the load 6. Each row is one run, and every message was right.
+
+| Run | Saved a second | p50, ms | p99, ms |
+|---|---|---|---|
+| As drawn, seed 940001, 40 s | 35,233 | 6,255 | 18,842 |
+| 128 neighbours, seed 940002: each of the seconds 11 to 30 | 40,000 on average | 385 to 961 | 527 to 1,181 |
+| The 30 s after its busiest 42 machines were lost | 12,000 on average, and 0 in two seconds | up to 19,759 | up to 22,151 |
+
+The first run saved about 22,000 a second for 23 s, and 44,000 after that. Once the window was full, its slowest producer fell 19 s behind while the median was at 5 s, which is still not traced.
+On the median host that carried, computing took 17% of the time, the kernel 20, the tunnel 10 and other tenants 2, and 49 was idle. Yet somebody waited for its core 39% of the time. Of the ten least idle hosts, seven had their time stolen.
+So the wall is as before. No run was alternated with c8e918b0, and 1,000 machines were not asked for again.

@@ -1,5 +1,7 @@
 # Where the time goes
 
+[The figures of 0.6.0](figures-0.6.0.md) are later than those here.
+
     cargo build --release -p scree-lab && bench/stages
 
 It plays `field` on 600 real relays, and follows every 13th message through all processes by their stamps. The lab writes them, and without the lab a stamp is a load and a branch.

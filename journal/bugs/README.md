@@ -19,6 +19,7 @@ Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the sto
 | security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), which [signed answers would not lift](../the-last-nine.md#a-restored-endpoint) |
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | `an_upgrade_ends_a_fork_that_the_endpoint_had_taken` | [later ones are refused](../the-last-nine.md#forks-of-040) |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
+| slow | [the waits grow for a quarter of an hour under a moving attack](../last-check-0.6.0.md#the-soak), and more than at c8e918b0; `evidence_uncopied` then shows most of the time | **none**; `bench/soak` measures it | play it without exclusions; find why the router keeps to one lane |
 | stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, or if its volume hangs at a start | **none** | needs an election for the site itself |
 | stop | [a pipeline that does not confirm exits after a restart of the receiver, and kafkajs with its default `maxRetryTime` waits up to 70 s](../the-last-nine.md); **new with fixes** | **none** that fails | going on could skip or reorder |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
@@ -36,6 +37,8 @@ Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the sto
 | stop | [a clock that leaps ahead refuses TLS clients](known-at-cdcd9d7f.md) (K82) | `EXPIRED` in `tests/test_clocks.py` | it looks like a clock that is put right |
 | stop | [a backup that is too old to be checked stops both ends](../../docs/known-issues.md#recovery) | `a_true_backup_that_is_too_old_to_judge_stops_nothing` | nothing in it can tell |
 | stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md) | named in each | traced; lifting either would admit a real restore or twin |
+| small | [a restored member warns `set_aside` of messages that were saved and pruned](../last-check-0.6.0-storms.md) | **none** | |
+| small | [a link never forgets its shortest round trip](../bulk-among-stalls.md), so a longer route passes for a queue | **none** | a mend draws all seeded tests anew |
 | small | [a corrupt neighbour adds 20 s to a start](../asking-at-each-start.md); **new with a fix** | **none** | |
 | small | [a dead branch can be called unproven](../unproven-files.md#the-cost) if pruning cannot wait for its backfill; **new with a fix** | **none**; by reading | it was deleted unasked before |
 | small | [files that were moved out at a follower stay "unproven" at the far end](../unproven-files.md) | **none** | its next session ends it |
