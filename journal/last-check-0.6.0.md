@@ -44,7 +44,8 @@ Sizes are each row's largest, in MiB. Waits are in ms, and are the median and th
 
 - **The disk stayed level.** Memory stayed far within the sizing, but was not flat: the ends' followed the backlogs, and the sum of all nodes rose by 41%, ever more slowly.
 - **The likely cause of the waits is exclusion.** Corruption moves, so 584 relays were convicted in time, nobody re-keyed them, and each further term is twice as long. From the 13th minute about 500 were excluded at once.
-  No run without exclusions was played, so this is not proved.
+  `field --still`, where nobody changes sides, had 75 exclusions in seven minutes (seed 64115). Its p99 stayed between 87 and 149 ms, and its one sample showed six lanes.
+  But that takes away the moving corruption too, and the machine was less busy, so the cause is not proved.
 - **The router mostly used one lane.** 34 of 36 samples of the status from the 13th minute on showed a single lane without copies, a round trip of about 60 ms where the best honest path has 36, and at most 19 relays on parole.
   Why it spread no further was not traced, and may be a second cause.
 - **The busy machine adds to it.** The sender's mesh thread ran about 0.6 of the time and waited for a core about 0.2, and a sync's p99 was up to 98 ms. But the other work did not grow during the run.
