@@ -60,7 +60,7 @@ The numbers are those of [the list](promises-0.6.0.md). *Held* means that these 
 |---|---|
 | **Broke** | W2 and F4: the lasting `set_aside` of storm 64340. The storm's checker files it under S8, though all clients went on. Also the target that bulk adds at most 100 ms to the commands' p99, or 300 after a line narrows |
 | **Broke, as the manual says** | S1 at a replaced majority that keeps running. K4 behind a record that kafka-python has let expire. K9 for kafka-python at an evacuated sender |
-| Held in the records | S1 to S8, S9 (in the relays' memory), S10 to S12, S13 (no early pruning), D1 to D7, D9, D15, G1, G3, G4, G6, G8, G9, M1, M5 (at these loads), M9, M10, C1 to C4, C6, C8, C10 to C12, C14, C15, C17, C21, C22, C25, L1, L3 to L5, K1 (without Java), K2, K3, K5, K7, K8, K9, K11, K12, E1, E10, B1 to B3, B6, B7, B10 (the drain), B11 (formats 1 and 2 and 3), R1, X1, X2 (receipts and names), O1, T1, T2 (with equal clocks), T3, T5 (slow readers), N7 |
+| Held in the records | S1 to S8, S9 (in the relays' memory), S10 to S12, S13 (no early pruning), D1 to D7, D9, D15, G1, G3, G4, G6, G8, G9, M1, M5 (at these loads), M9, M10, C1 to C4, C6, C8, C10 to C12, C14, C15, C17, C21, C22, C25, L1, L3 to L5, K1 (without Java), K2, K3, K5, K7, K8, K9, K11, K12, E1, E10, B1 to B3, B6, B7, B10 (the drain), B11 (formats 1 to 3), R1, X1, X2 (receipts and names), O1, T1, T2 (with equal clocks), T3, T5 (slow readers), N7 |
 | Held in a script or two | M2 (on the lines of those scripts, and simulated), M16, D8, D10, D11, D12, D13, C13, C16, C19, L2 (1.3 to 1.7 s), X3 (a folder that cannot be opened), X7 (status, drain and handover), F5, F6, F8, F10, N1, N6, N8, N9, O5, O6, O7 |
 | Not tested here | All others. Among them are M3, M4, M6 to M8, M18, B13 to B24, X4's shares, X5, X6, T4, F1 to F3, F7, F9, N2 to N5, O2 to O4, O8 to O11, and streams or tunnels under TLS. Old bugs' scripts touch many of these, which is no verdict |
 
