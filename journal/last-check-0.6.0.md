@@ -1,8 +1,9 @@
 # The last check of 0.6.0
 
 **Summary.** A model that wrote none of the product checked commit d976b022 against [the list of promises](promises-0.6.0.md). **No run here lost, repeated, reordered or altered a message.**
-**One promise broke: under the main attack the waits do not stay flat.** Within a quarter of an hour the p99 rose from about 230 ms to over a second, as most relays came to be excluded.
-Many promises were not tested here. The storms, `nemesis`, the streams' check and the known bugs have [a record of their own](last-check-0.6.0-storms.md).
+**One promise broke here: under the main attack the waits do not stay flat.** Within a quarter of an hour the p99 rose from about 230 ms to over a second, as most relays came to be excluded.
+Many promises were not tested here. The storms, `nemesis`, the streams' check and the known bugs have [a record of their own](last-check-0.6.0-storms.md), which found no loss either.
+In that, a false `set_aside` warning lasted, commands waited too long beside bulk, and three limits that the manual states showed.
 
 The programs were built without link-time optimisation. All nodes were real processes on one machine of 32 cores, ten of which ran those storms meanwhile, on the same disk.
 The load average was mostly 140 to 340, so no wait here is a benchmark. Nothing that failed was replayed.
@@ -108,13 +109,13 @@ Names in code are drills, unless the table above has them.
 | B11, B12, B14, O9 | Held for formats 4 and 5, and their clients | Both kinds of upgrade. Formats 1 to 3 were not tested |
 | B15, O10 | Held in part | Format 5 opened whole, and 0.5.0 refused format 6. Going back and the new parity of old files were not tested |
 | B4, B6 to B9, B13, B16 to B24 | Not tested | |
-| W1, W2, W4, O1 | Held in part | The drills await particular findings, and disks were erased as soon as the status was 0 |
+| W1, W2, W4, O1 | Held in part; **W2 broke in a storm** | The drills await particular findings, and disks were erased as soon as the status was 0 |
 | W3, W5 to W11 | Not tested | |
 | R1 to R10 | Not tested | |
 | X1, X7 | Held for up to four streams, and for `status` and `backup` | The seven drills with streams, the streams at rest, the backups |
 | X2 to X6, T1 to T5 | Not tested | |
 | F1 to F3 | Held | The backups |
-| F4, F5 | Held for messages that were resent, if this play set any aside | `site-lost` |
+| F4, F5 | **F4 broke in a storm.** F5 held for resent messages, if this play set any aside | `site-lost` |
 | F6 | Held for slight rot | `bit-rot`, which also accepts a repair from the other end |
 | F9 | Held for `keep_bytes`, roughly | The soak's whole folder stayed under 3,650 MiB, for two limits of 1,431 MiB and the sender's anchor |
 | F10 | Not tested | See `evidence_uncopied` above |
