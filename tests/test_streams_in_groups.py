@@ -12,7 +12,7 @@ import scree
 from conftest import PATIENCE_S, PROGRAMS, TWO_ROUTES, eventually, fetch, run_scree, start, write_topology
 from kafka_site import QUICK
 from streams_site import SITES, STREAMS
-from test_tunnels import PATIENT, Tunnel, read_all, write_all
+from tunnel_site import PATIENT, Tunnel, read_all, write_all
 
 ROUTES = {"control": SITES, "results": SITES[::-1]}
 

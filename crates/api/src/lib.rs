@@ -52,6 +52,7 @@ pub use chosen_stream::NO_SUCH_STREAM;
 pub use control::Pulse;
 pub use leader::LEADER_SERVICE;
 pub use lease::{generation_of, is_fenced};
+pub use line::connect_to_any;
 pub use message::Draft;
 pub use producer::{Producer, dated_name};
 pub use progress::{ProducerError, Progress};

@@ -67,7 +67,7 @@ impl Dialler {
         self.rota.lock().unwrap().has_untried = false;
         let mut addresses = Vec::from_iter(lookup_host(&*self.address).await?);
         self.rota.lock().unwrap().sort(&mut addresses);
-        let stream = connect_to_any(&addresses).await?;
+        let stream = connect_to_any(&addresses, ANSWER_WAIT_MIN, TcpStream::connect).await?;
         self.rota.lock().unwrap().note_reached(&addresses, stream.peer_addr()?);
         stream.set_nodelay(true)?;
         let answer_wait = std::mem::replace(&mut *self.answer_wait.lock().unwrap(), ANSWER_WAIT_MIN);
@@ -146,10 +146,14 @@ impl AsyncWrite for Line {
 }
 
 /// Each address has its part of the wait, so that a silent one does not hide the next.
-async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+pub async fn connect_to_any<F: Future<Output = io::Result<TcpStream>>>(
+    addresses: &[SocketAddr],
+    wait: Duration,
+    connect: impl Fn(SocketAddr) -> F,
+) -> io::Result<TcpStream> {
     let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
     for address in addresses {
-        match timeout(ANSWER_WAIT_MIN / addresses.len() as u32, TcpStream::connect(address)).await {
+        match timeout(wait / addresses.len() as u32, connect(*address)).await {
             Ok(Ok(stream)) => return Ok(stream),
             Ok(Err(error)) => failure = error,
             Err(elapsed) => failure = elapsed.into(),
@@ -172,7 +176,8 @@ mod tests {
         let addresses = [full.local_addr().unwrap(), live.local_addr().unwrap()];
         // With this in its queue, the kernel ignores further calls.
         let _waiting = TcpStream::connect(addresses[0]).await.unwrap();
-        let stream = timeout(ANSWER_WAIT_MIN, connect_to_any(&addresses)).await.expect("it is in time").unwrap();
+        let connecting = connect_to_any(&addresses, ANSWER_WAIT_MIN, TcpStream::connect);
+        let stream = timeout(ANSWER_WAIT_MIN, connecting).await.expect("it is in time").unwrap();
         assert_eq!(stream.peer_addr().unwrap(), addresses[1]);
     }
 }

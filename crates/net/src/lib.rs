@@ -28,6 +28,6 @@ pub use runtime::network::{Network, Transport};
 pub use runtime::system::{Simulated, System};
 pub use select::dual::Dual;
 pub use tcp::black_hole::{BlackHoles, Progress};
-pub use tcp::info::progress;
+pub use tcp::info::{progress, tcp_info};
 pub use tcp::socket::{Tcp, call};
 pub use tcp::wire::{Ready, SocketId, Wire};

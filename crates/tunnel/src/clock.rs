@@ -1,15 +1,16 @@
 //! Ages that hold between two machines whose clocks do not agree.
 
-use std::ops::Sub;
+use std::ops::{Add, Sub};
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustix::time::{ClockId, clock_gettime};
 
-/// One clock may run slower than another by one part in so many. NTP slews each by at most half of that.
+/// One clock may run slower than another by one part in so many. A crystal is ten times as good.
 const DRIFT_PARTS: i64 = 1000;
 
-/// Microseconds by one machine's clock, which nobody sets, and which counts a suspension.
+/// Microseconds by one machine's clock, which nobody sets or slews, and which counts a suspension.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Time(i64);
 
@@ -22,8 +23,10 @@ pub struct FarClock {
 
 impl Time {
     pub fn now() -> Time {
-        let time = clock_gettime(ClockId::Boottime);
-        Time(time.tv_sec * 1_000_000 + time.tv_nsec / 1000)
+        // A pause between two readings can only make it look shorter, so the longest is right.
+        static SUSPENDED_US: AtomicI64 = AtomicI64::new(i64::MIN);
+        let suspended_us = read_us(ClockId::Boottime) - read_us(ClockId::Monotonic);
+        Time(SUSPENDED_US.fetch_max(suspended_us, Ordering::Relaxed).max(suspended_us) + read_us(ClockId::MonotonicRaw))
     }
 
     pub fn elapsed(self) -> Duration {
@@ -44,6 +47,22 @@ impl Sub for Time {
     }
 }
 
+impl Sub<Duration> for Time {
+    type Output = Time;
+
+    fn sub(self, span: Duration) -> Time {
+        Time(self.0.saturating_sub(span.as_micros() as i64))
+    }
+}
+
+impl Add<Duration> for Time {
+    type Output = Time;
+
+    fn add(self, span: Duration) -> Time {
+        Time(self.0.saturating_add(span.as_micros() as i64))
+    }
+}
+
 impl FarClock {
     pub fn new(now: Time, sent_at: Time) -> FarClock {
         FarClock { own: now, far: sent_at }
@@ -58,6 +77,11 @@ impl FarClock {
         let span = time.0 - self.own.0;
         Time(self.far.0.saturating_add(span - span.abs() / DRIFT_PARTS))
     }
+}
+
+fn read_us(clock: ClockId) -> i64 {
+    let time = clock_gettime(clock);
+    time.tv_sec * 1_000_000 + time.tv_nsec / 1000
 }
 
 #[cfg(test)]

@@ -1,130 +1,229 @@
 //! One connection at one of the two tunnels.
+//!
+//! Each direction ends by itself. A socket's error ends only the writing: what the program wrote before is still read
+//! and delivered, and how it ended follows that. An error that a method returns means a reset, and is the only way in
+//! which anything is discarded.
 
-use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
-use tokio::io::{AsyncWriteExt, Interest};
-use tokio::net::TcpStream;
-use tokio::net::tcp::WriteHalf;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
-use tokio::time::timeout;
+use anyhow::{Context, Result, ensure};
 
+use crate::ages::Ages;
+use crate::budget::Share;
 use crate::clock::Time;
 use crate::frame::{ConnectionId, Part};
-use crate::limits::{CREDIT_BYTES_MAX, CREDIT_BYTES_MIN, PIECE_COST};
-use crate::link::Peer;
-use crate::socket::{self, Inflow};
-use crate::window::{Pool, Window};
+use crate::limits::{CREDIT_BYTES_MIN, SILENCE_MARGIN, stall_min};
+use crate::link::Link;
+use crate::outflow::{Flush, Outflow, Piece};
+use crate::socket::{Input, Socket, VANISHED_AFTER};
+use crate::window::Window;
 
-pub enum Origin {
-    /// With a time before the program called.
-    Accepted(TcpStream, Time),
-    Target(Arc<str>),
-}
-
-/// The switchboard's hold on a connection.
-pub struct Handle {
-    /// Each piece has paid for its memory. An empty one is the end.
-    pub pieces: mpsc::UnboundedSender<(Vec<u8>, OwnedSemaphorePermit)>,
-    pub window: watch::Sender<Window>,
-    /// Takes the reason.
-    pub reset: oneshot::Sender<String>,
-}
-
-struct Connection {
+pub struct Connection {
     id: ConnectionId,
-    peer: Arc<Peer>,
-    window: watch::Sender<Window>,
+    stage: Stage,
+    /// A time before the program called.
+    since: Time,
+    far: Far,
+    has_input_ended: bool,
+    ages: Ages,
+    window: Window,
+    /// Why bytes have been left in the socket since the last look.
+    hold: Option<Hold>,
+    /// `None` once the program takes no more.
+    outflow: Option<Outflow>,
+    unanswered_since: Option<Time>,
+    /// How much the program had taken at that time, by when it had written to one that was gone.
+    unwanted_since: Option<(Time, u64)>,
 }
 
-type Pieces = mpsc::UnboundedReceiver<(Vec<u8>, OwnedSemaphorePermit)>;
+enum Stage {
+    Dialling,
+    Open(Socket),
+    /// The far tunnel may still be delivering, so the connection keeps its place and its part of the pool.
+    Closed,
+}
 
-pub fn open(
-    id: ConnectionId,
-    origin: Origin,
-    peer: Arc<Peer>,
-    pool: Pool,
-) -> (Handle, impl Future<Output = ConnectionId>) {
-    let ((pieces, arrivals), (reset, was_reset)) = (mpsc::unbounded_channel(), oneshot::channel::<String>());
-    let window = watch::Sender::new(Window::new(pool, peer.max_delay));
-    let connection = Connection { id, peer, window: window.clone() };
-    let task = async move {
-        let outcome = tokio::select! {
-            biased;
-            reason = was_reset => Err(anyhow!(reason.unwrap_or_default())),
-            outcome = connection.carry(origin, arrivals) => outcome,
-            () = connection.peer.silence() => Err(anyhow!("the far tunnel is dead or cut off")),
-        };
-        if let Err(error) = outcome {
-            tracing::warn!("a connection is reset: {error:#}");
-            connection.send(Part::Reset).await;
-        }
-        id
-    };
-    (Handle { pieces, window, reset }, task)
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Far {
+    Dialling,
+    Open,
+    Gone,
+    Closed { was_gone: bool },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Hold {
+    Line,
+    Reader,
 }
 
 impl Connection {
-    async fn carry(&self, origin: Origin, pieces: Pieces) -> Result<()> {
-        let (mut socket, since) = match origin {
-            Origin::Accepted(socket, since) => {
-                self.peer.send(self.id, since, Part::Open).await;
-                (socket, since)
-            }
-            Origin::Target(address) => {
-                let (since, connecting) = (Time::now(), timeout(self.peer.max_delay, socket::connect(&address)));
-                let socket = connecting.await.unwrap_or_else(|late| Err(late.into()));
-                (socket.with_context(|| format!("cannot connect to {address}"))?, since)
-            }
-        };
-        // The kernel tells of a reset once, and a read after that gives a clean end. So one task has both directions.
-        let (read, write) = socket.split();
-        tokio::select! {
-            biased;
-            outcome = async { tokio::try_join!(self.take(Inflow::new(read.as_ref(), since)), self.give(pieces, write)) } => {
-                outcome?
-            }
-            _ = read.as_ref().ready(Interest::ERROR) => bail!("the program here has broken it off"),
-        };
-        Ok(socket::close_cleanly(socket)?)
+    pub fn accepted(id: ConnectionId, socket: Socket, since: Time, window: Window) -> Connection {
+        let mut connection = Connection { far: Far::Dialling, ..Connection::dialling(id, since, window) };
+        connection.ages.note_flowing(Time::now(), socket.waiting_bytes());
+        Connection { stage: Stage::Open(socket), ..connection }
     }
 
-    /// From the program here, until the far one has it all.
-    async fn take(&self, mut inflow: Inflow<'_>) -> Result<()> {
-        let mut window = self.window.subscribe();
-        loop {
-            let Some(room) = window.borrow_and_update().room() else {
-                window.changed().await?;
-                inflow.forgive();
-                continue;
-            };
-            let (bytes, since) = inflow.read(room).await.context("cannot read from the program here")?;
-            self.window.send_modify(|window| window.note_sent(Time::now(), bytes.len()));
-            if bytes.is_empty() {
-                self.send(Part::End).await;
-                return Ok(window.wait_for(Window::is_empty).await.map(drop)?);
-            }
-            self.peer.send(self.id, since, Part::Bytes(bytes)).await;
+    pub fn dialling(id: ConnectionId, since: Time, window: Window) -> Connection {
+        Connection {
+            id,
+            stage: Stage::Dialling,
+            since,
+            far: Far::Open,
+            has_input_ended: false,
+            ages: Ages::new(since),
+            window,
+            hold: None,
+            outflow: Some(Outflow::default()),
+            unanswered_since: None,
+            unwanted_since: None,
         }
     }
 
-    async fn give(&self, mut pieces: Pieces, mut socket: WriteHalf<'_>) -> Result<()> {
-        let mut credit = 0;
-        loop {
-            let (bytes, _room) = pieces.recv().await.context("it was given up")?;
-            let written = if bytes.is_empty() { socket.shutdown().await } else { socket.write_all(&bytes).await };
-            written.context("cannot write to the program here")?;
-            credit += bytes.len() + PIECE_COST;
-            if bytes.is_empty() || credit >= if pieces.is_empty() { CREDIT_BYTES_MIN } else { CREDIT_BYTES_MAX } {
-                self.send(Part::Credit(std::mem::take(&mut credit) as u32)).await;
+    pub fn is_finished(&self) -> bool {
+        matches!((&self.stage, self.far), (Stage::Closed, Far::Closed { .. }))
+    }
+
+    pub fn is_ending(&self) -> bool {
+        self.has_input_ended || matches!(self.stage, Stage::Closed)
+    }
+
+    pub fn is_pushed_back(&self) -> bool {
+        self.outflow.as_ref().is_some_and(Outflow::is_pushed_back)
+    }
+
+    pub fn handle_answer(&mut self, socket: Socket, link: &mut Link) {
+        self.stage = Stage::Open(socket);
+        link.tell(self.id, Part::Credit(0));
+    }
+
+    pub fn handle_piece(&mut self, piece: Piece) -> Result<()> {
+        self.outflow.as_mut().map_or(Ok(()), |outflow| outflow.push(piece))
+    }
+
+    pub fn handle_credit(&mut self, credit: u32) {
+        if self.far == Far::Dialling {
+            self.far = Far::Open;
+        }
+        self.window.note_credit(Time::now(), credit as usize);
+    }
+
+    pub fn handle_gone(&mut self) {
+        self.far = Far::Gone;
+    }
+
+    pub fn handle_closed(&mut self) {
+        self.far = Far::Closed { was_gone: self.far == Far::Gone };
+    }
+
+    /// Writes what the program takes.
+    pub fn write(&mut self, link: &mut Link) -> Result<()> {
+        if let (Stage::Open(socket), Some(outflow)) = (&mut self.stage, &mut self.outflow)
+            && let Flush::ProgramGone = outflow.flush(socket, link.max_delay())?
+        {
+            self.outflow = None;
+            link.tell(self.id, Part::Gone);
+        }
+        Ok(())
+    }
+
+    pub fn give_credit(&mut self, link: &mut Link) {
+        if let Some(credit) = self.outflow.as_mut().and_then(Outflow::take_credit) {
+            link.tell(self.id, Part::Credit(credit));
+        }
+    }
+
+    /// How many bytes wait in the socket, if the far program has room for some. An end is sent at once.
+    pub fn offer(&mut self, link: &mut Link) -> Option<usize> {
+        let Stage::Open(socket) = &self.stage else { return None };
+        if self.has_input_ended || !matches!(self.far, Far::Dialling | Far::Open) {
+            return None;
+        }
+        match socket.input() {
+            Input::Bytes(count) if self.window.room(Time::now()) >= count.min(CREDIT_BYTES_MIN) => return Some(count),
+            Input::Bytes(_) => self.hold = Some(Hold::Reader),
+            Input::Nothing => {}
+            Input::End => {
+                self.has_input_ended = true;
+                link.send_part(Share::Commands, self.id, self.ages.take(Time::now(), 0), Part::End);
             }
-            if bytes.is_empty() {
-                return Ok(());
+            Input::Cut => self.close(link),
+        }
+        None
+    }
+
+    /// Its bytes must wait for their turn.
+    pub fn note_queued(&mut self) {
+        self.hold = self.hold.max(Some(Hold::Line));
+    }
+
+    /// After an [offer](Connection::offer).
+    pub fn send(&mut self, link: &mut Link, share: Share, bytes_max: usize) -> Result<()> {
+        let Stage::Open(socket) = &self.stage else { return Ok(()) };
+        let room = self.window.room(Time::now());
+        let (bytes, is_first_urgent) = socket.read(bytes_max.min(room)).context("cannot read from the program here")?;
+        if !bytes.is_empty() {
+            self.window.note_sent(bytes.len());
+            let age = self.ages.take(Time::now(), bytes.len());
+            link.send_part(share, self.id, age, if is_first_urgent { Part::Urgent(bytes) } else { Part::Bytes(bytes) });
+        }
+        Ok(())
+    }
+
+    /// Closes the socket once neither direction has anything left.
+    pub fn settle(&mut self, link: &mut Link) {
+        let Stage::Open(socket) = &self.stage else { return };
+        let is_far_closed = matches!(self.far, Far::Closed { .. });
+        if self.has_input_ended || is_far_closed || self.far == Far::Gone {
+            // A close would drop what the kernel has not delivered yet.
+            let (delivery, is_written) = (socket.delivery(), self.outflow.as_ref().is_none_or(Outflow::is_empty));
+            if delivery.is_over || is_far_closed && is_written && delivery.is_complete {
+                self.close(link);
             }
         }
     }
 
-    async fn send(&self, part: Part) {
-        self.peer.send(self.id, Time::now(), part).await;
+    /// Once in each [`LOOK_GAP`](crate::limits::LOOK_GAP). Ages the waiting bytes, and fails if a wait has been too long.
+    pub fn look(&mut self, link: &Link, is_queued: bool) -> Result<()> {
+        let (now, max_delay) = (Time::now(), link.max_delay());
+        let heard_at = link.peer.as_ref().map_or(self.since, |peer| peer.heard_at.max(self.since));
+        ensure!(now - heard_at < max_delay + SILENCE_MARGIN, "the far tunnel is dead or cut off");
+        let is_unopened = self.far == Far::Dialling && now - self.since > max_delay;
+        ensure!(!is_unopened, "the far tunnel has not opened it within {max_delay:?}");
+        let Stage::Open(socket) = &self.stage else { return Ok(()) };
+
+        let (waiting_bytes, stall_min) = (socket.waiting_bytes(), stall_min(max_delay));
+        match self.hold.take().or(is_queued.then_some(Hold::Line)) {
+            None => self.ages.note_flowing(now, waiting_bytes),
+            Some(Hold::Line) => self.ages.note_held(link.worked_at(now), stall_min, waiting_bytes),
+            Some(Hold::Reader) if self.far == Far::Dialling => {}
+            Some(Hold::Reader) => self.ages.note_held(link.worked_at(now).min(heard_at), stall_min, waiting_bytes),
+        }
+
+        let delivery = socket.delivery();
+        self.unanswered_since = delivery.is_unanswered.then(|| self.unanswered_since.unwrap_or(now));
+        let unanswered_for = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
+        ensure!(unanswered_for <= max_delay.min(VANISHED_AFTER), "the program's machine does not answer");
+
+        // Plain TCP would answer its bytes with a reset. Without one, it might wait for ever to write the rest.
+        if matches!(self.far, Far::Gone | Far::Closed { was_gone: true })
+            || matches!(self.far, Far::Closed { .. }) && waiting_bytes > 0
+        {
+            let unchanged = self.unwanted_since.filter(|(_, taken)| *taken == delivery.acknowledged_bytes);
+            let (since, _) = *self.unwanted_since.insert(unchanged.unwrap_or((now, delivery.acknowledged_bytes)));
+            ensure!(now - since <= max_delay, "the far program has gone, and the one here writes but does not read");
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, link: &mut Link) {
+        let has_all = self.outflow.take().is_some_and(|outflow| outflow.has_end() && outflow.is_empty());
+        if let Stage::Open(socket) = std::mem::replace(&mut self.stage, Stage::Closed)
+            && has_all
+            && self.far == (Far::Closed { was_gone: false })
+        {
+            socket.close_cleanly();
+        }
+        link.tell(self.id, Part::Closed);
     }
 }

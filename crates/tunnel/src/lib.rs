@@ -1,16 +1,25 @@
 //! Carries TCP connections over a pair of streams. It is a client of its site's API, and stores nothing.
 //!
 //! The streams deliver each frame once and in order, also through restarts of the endpoints. So a tunnel adds only what
-//! they lack: which run of the far tunnel a frame is for, how old its bytes are, and flow control for each connection.
+//! they lack: which run of the far tunnel a frame is for, how old its bytes are, and flow control. One task serves
+//! all sockets, so that what happens on different connections keeps its order too.
 //! Every socket is set to end in a reset, and only a connection that has carried all its bytes undoes that.
 #![forbid(unsafe_code)]
 
+mod ages;
+mod budget;
 mod clock;
 mod confirmations;
 mod connection;
+mod dialler;
+mod entrance;
+mod exchange;
 mod frame;
 mod limits;
 mod link;
+mod meter;
+mod outflow;
+mod poller;
 mod socket;
 mod switchboard;
 mod window;
@@ -21,14 +30,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_api::v1::{Mark, ReadRequest};
-use scree_api::{Channel, Producer, ProducerError, Reader, Start, dated_name, locate};
+use scree_api::{Channel, Options, Producer, ProducerError, Reader, Start, dated_name, locate};
 use tokio::sync::watch;
 
+use self::dialler::Dialler;
+use self::entrance::Entrance;
+use self::exchange::Exchange;
 pub use self::limits::READ_AHEAD_BYTES;
 use self::limits::{MAX_DELAYS, NAME_BYTES_MAX};
 use self::link::Link;
-use self::socket::Entrance;
-use self::switchboard::{Side, Switchboard};
+use self::switchboard::Switchboard;
 
 pub struct Settings {
     pub name: String,
@@ -60,33 +71,39 @@ pub async fn run(
         MAX_DELAYS.start(),
         MAX_DELAYS.end()
     );
-    let (own_name, mut local_address) = (format!("tunnel.{name}"), None);
-    let (side, [own_role, far_role]) = match address {
+    let own_name = format!("tunnel.{name}");
+    let cannot_listen = |address: &str| format!("cannot listen at {address}");
+    let (bound, dialler, [own_role, far_role]) = match &address {
         Address::Listen(address) => {
-            let entrance = Entrance::open(&address).await.with_context(|| format!("cannot listen at {address}"))?;
-            local_address = Some(entrance.address()?);
-            (Side::Listen(entrance), ["listen", "connect"])
+            let socket = entrance::bind(address).await.with_context(|| cannot_listen(address))?;
+            (Some((socket, address)), None, ["listen", "connect"])
         }
-        Address::Connect(address) => (Side::Connect(address.into()), ["connect", "listen"]),
+        Address::Connect(address) => (None, Some(Dialler::new(address)), ["connect", "listen"]),
     };
-    let link = Link::new(Producer::start(send, dated_name(&format!("{own_name}.{own_role}"))));
+    // The link's budget is the bound.
+    let options = Options { unsaved_max: usize::MAX, unsaved_bytes_max: usize::MAX, ..Options::default() };
+    let producer = Producer::with_options(send, dated_name(&format!("{own_name}.{own_role}")), options);
     let carry = async {
         // Whatever is earlier was meant for another run. This comes before the greeting, so that no answer is missed.
         let start = locate(read.clone(), Start::Now).await.map_err(unreadable)?;
-        link.producer.progress().wait_for(|progress| progress.skipped.is_some()).await?;
-        on_ready(local_address)?;
+        producer.progress().wait_for(|progress| progress.skipped.is_some()).await?;
+        // Until now callers were refused, so that they could take another way.
+        let listen = |(socket, address): (_, &String)| Entrance::open(socket).with_context(|| cannot_listen(address));
+        let entrance = bound.map(listen).transpose()?;
+        on_ready(entrance.as_ref().map(Entrance::address).transpose()?)?;
         let (position, after) = (start.from_position - 1, start.after);
         let (progress, done) = watch::channel(after.clone().unwrap_or(Mark { position, ..Mark::default() }));
         tokio::spawn(confirmations::keep_up(read.clone(), own_name.clone(), done));
         let reader = Reader::new(read, ReadRequest { from_position: position + 1, after, ..ReadRequest::default() });
-        let switchboard = Switchboard::new(link.clone(), format!("{own_name}.{far_role}-"), max_delay);
-        Err(unreadable(switchboard.run(side, reader, progress).await))
+        let exchange = Exchange::new(Link::new(&producer, max_delay), dialler)?;
+        let switchboard = Switchboard::new(exchange, format!("{own_name}.{far_role}-"));
+        Err(unreadable(switchboard.run(entrance, reader, progress).await))
     };
-    let mut progress = link.producer.progress();
+    let mut progress = producer.progress();
     tokio::select! {
         biased;
         _ = progress.wait_for(|_| false) => {
-            Err(link.producer.failure().unwrap_or(ProducerError::Stopped)).context("cannot send")
+            Err(producer.failure().unwrap_or(ProducerError::Stopped)).context("cannot send")
         }
         outcome = carry => outcome,
     }

@@ -1,73 +1,96 @@
 //! The way to the far tunnel, and what is known of it.
 
-use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use scree_api::{Draft, Producer};
 
+use crate::budget::{Budget, Share};
 use crate::clock::{FarClock, Time};
 use crate::frame::{Body, ConnectionId, Frame, Part, Run};
-use crate::limits::SILENCE_MARGIN;
 
-pub struct Link {
+/// In a long outage, more greetings than this would only take memory.
+const UNSAVED_GREETINGS_MAX: usize = 10_000;
+
+pub struct Link<'a> {
     pub run: Run,
-    pub producer: Producer,
+    pub producer: &'a Producer,
+    pub peer: Option<Peer>,
+    /// `None` if the next greeting is due.
+    pub greeted_at: Option<Time>,
+    own_max_delay: Duration,
+    budget: Budget,
 }
 
 /// One run of the far tunnel.
 pub struct Peer {
     pub run: Run,
-    pub max_delay: Duration,
-    link: Arc<Link>,
-    /// With when it was last heard.
-    clock: Mutex<(FarClock, Time)>,
+    pub heard_at: Time,
+    max_delay: Duration,
+    clock: FarClock,
 }
 
-impl Link {
-    pub fn new(producer: Producer) -> Arc<Link> {
-        Arc::new(Link { run: rand::random(), producer })
+impl<'a> Link<'a> {
+    pub fn new(producer: &'a Producer, own_max_delay: Duration) -> Link<'a> {
+        Link { run: rand::random(), producer, peer: None, greeted_at: None, own_max_delay, budget: Budget::new() }
     }
 
-    /// Waits while too much is unsaved. If the producer has failed, the whole tunnel is about to end.
-    pub async fn send(&self, to: Option<Run>, body: Body) {
-        let frame = Frame { from: self.run, to, sent_at: Time::now(), body };
-        self.producer.send_draft(Draft::new(frame.encode())).await.ok();
+    /// The lower of the two tunnels'.
+    pub fn max_delay(&self) -> Duration {
+        self.peer.as_ref().map_or(self.own_max_delay, |peer| peer.max_delay.min(self.own_max_delay))
+    }
+
+    pub fn has_room(&mut self, share: Share) -> bool {
+        self.budget.has_room(Time::now(), self.max_delay(), share)
+    }
+
+    pub fn turn_bytes(&mut self, transfers: usize) -> usize {
+        self.budget.turn_bytes(Time::now(), self.max_delay(), transfers)
+    }
+
+    /// When the way to the far site was last seen to work.
+    pub fn worked_at(&self, now: Time) -> Time {
+        self.budget.worked_at(now)
+    }
+
+    pub fn note_saved(&mut self, through: u64) {
+        self.budget.note_saved(Time::now(), through);
+    }
+
+    /// For a part without bytes, which never waits for room.
+    pub fn tell(&mut self, connection: ConnectionId, part: Part) {
+        self.send_part(Share::Commands, connection, Duration::ZERO, part);
+    }
+
+    pub fn send_part(&mut self, share: Share, connection: ConnectionId, age: Duration, part: Part) {
+        let body = Body::Part { connection, age_us: age.as_micros() as u64, part };
+        self.send(share, self.peer.as_ref().map(|peer| peer.run), body);
+    }
+
+    pub fn greet(&mut self, to: Option<Run>) {
+        self.greeted_at = Some(Time::now());
+        if self.budget.unsaved_frames() < UNSAVED_GREETINGS_MAX {
+            self.send(Share::Commands, to, Body::Greeting { max_delay_ms: self.own_max_delay.as_millis() as u32 });
+        }
+    }
+
+    /// If the producer has failed, the whole tunnel is about to end.
+    pub fn send(&mut self, share: Share, to: Option<Run>, body: Body) {
+        let now = Time::now();
+        let sent_at_far = self.peer.as_ref().filter(|peer| Some(peer.run) == to).map(|peer| peer.clock.at(now));
+        let frame = Frame { from: self.run, to, sent_at: now, sent_at_far, body }.encode();
+        self.budget.note_sent(now, share, frame.len());
+        self.producer.try_send(Draft::new(frame)).ok();
     }
 }
 
 impl Peer {
-    pub fn new(link: Arc<Link>, greeting: &Frame, max_delay: Duration) -> Arc<Peer> {
+    pub fn new(run: Run, sent_at: Time, max_delay: Duration) -> Peer {
         let now = Time::now();
-        Arc::new(Peer {
-            run: greeting.from,
-            max_delay,
-            link,
-            clock: (FarClock::new(now, greeting.sent_at), now).into(),
-        })
+        Peer { run, heard_at: now, max_delay, clock: FarClock::new(now, sent_at) }
     }
 
-    pub fn note_heard(&self, sent_at: Time) {
-        let (now, (clock, heard_at)) = (Time::now(), &mut *self.clock());
-        clock.note(now, sent_at);
-        *heard_at = now;
-    }
-
-    /// `since` is by this machine's clock.
-    pub async fn send(&self, connection: ConnectionId, since: Time, part: Part) {
-        let since = self.clock().0.at(since);
-        self.link.send(Some(self.run), Body::Part { connection, since, part }).await;
-    }
-
-    /// Ends once it has been silent for too long, from this call on.
-    pub async fn silence(&self) {
-        let (limit, mut silent_for) = (self.max_delay + SILENCE_MARGIN, Duration::ZERO);
-        while silent_for < limit {
-            tokio::time::sleep(limit - silent_for).await;
-            silent_for = self.clock().1.elapsed();
-        }
-    }
-
-    fn clock(&self) -> MutexGuard<'_, (FarClock, Time)> {
-        self.clock.lock().expect("nothing panics under this lock")
+    pub fn note_heard(&mut self, sent_at: Time) {
+        self.heard_at = Time::now();
+        self.clock.note(self.heard_at, sent_at);
     }
 }

@@ -1,128 +1,137 @@
-//! The programs' sockets. What waits in the kernel ages too, as it does while this process is held up.
+//! A program's socket. Nothing here waits.
+//!
+//! The kernel reports an error once, to the first call that meets it, and a read after that gives a clean end. So only
+//! reads and writes may meet it, and a write notes what it has taken from the reads.
 
-use std::io;
-use std::net::SocketAddr;
+use std::io::{self, ErrorKind};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
+use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::net::sockopt;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::time::{sleep, timeout};
+use rustix::io::Errno;
+use rustix::net::{SendFlags, sockopt};
+use tokio::net::TcpSocket;
 
-use crate::clock::Time;
-use crate::limits::{CONNECTIONS_MAX, LOOK_GAP, PIECE_BYTES_MAX};
-
-/// A program whose machine has vanished gives up its place after about two minutes.
+/// A quiet program whose machine has vanished gives up its place after [`VANISHED_AFTER`].
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
 const KEEPALIVE_GAP: Duration = Duration::from_secs(10);
+const KEEPALIVE_PROBES: u32 = 9;
+pub const VANISHED_AFTER: Duration = Duration::from_secs(120);
+/// Of the kernel's states.
+const TCP_CLOSE: u8 = 7;
 
-pub struct Entrance {
-    listener: TcpListener,
-    /// Nobody was waiting then.
-    empty_at: Time,
+pub struct Socket {
+    stream: TcpStream,
+    /// A write has learned that the program broke off without ending its bytes.
+    was_cut: bool,
 }
 
-/// Reads a socket, and knows since when its bytes can have been there.
-pub struct Inflow<'a> {
-    socket: &'a TcpStream,
-    since: Time,
-    /// At the last look so many were waiting that are still unread. All behind them came later.
-    looked_at: Time,
-    counted: usize,
+pub enum Input {
+    Nothing,
+    Bytes(usize),
+    End,
+    /// All that the program wrote has been read, and it broke off after that.
+    Cut,
 }
 
-impl Entrance {
-    pub async fn open(address: &str) -> io::Result<Entrance> {
-        let address = lookup_host(address).await?.next().ok_or_else(no_address)?;
-        let (socket, empty_at) = (new_socket(address)?, Time::now());
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        Ok(Entrance { listener: socket.listen(2 * CONNECTIONS_MAX as u32)?, empty_at })
-    }
-
-    pub fn address(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
-    }
-
-    /// Also gives a time before the program called.
-    pub async fn next(&mut self) -> (TcpStream, Time) {
-        loop {
-            let (now, mut question) = (Time::now(), [PollFd::new(&self.listener, PollFlags::IN)]);
-            if poll(&mut question, Some(&Timespec::default())) == Ok(0) {
-                self.empty_at = now;
-            }
-            match timeout(LOOK_GAP, self.listener.accept()).await {
-                Ok(Ok((socket, _))) => return (socket, self.empty_at),
-                Ok(Err(error)) => {
-                    tracing::warn!("cannot accept a connection: {error}");
-                    sleep(Duration::from_secs(1)).await;
-                }
-                Err(_) => {}
-            }
-        }
-    }
-}
-
-/// Looks the name up each time, since it may have moved.
-pub async fn connect(address: &str) -> io::Result<TcpStream> {
-    let mut failure = no_address();
-    for address in lookup_host(address).await? {
-        match new_socket(address)?.connect(address).await {
-            Ok(socket) => return Ok(socket),
-            Err(error) => failure = error,
-        }
-    }
-    Err(failure)
-}
-
-/// Any other end of a socket is a reset, also that of the process.
-pub fn close_cleanly(socket: TcpStream) -> io::Result<()> {
-    Ok(sockopt::set_socket_linger(&socket, None)?)
-}
-
-impl<'a> Inflow<'a> {
-    pub fn new(socket: &'a TcpStream, since: Time) -> Inflow<'a> {
-        Inflow { socket, since, looked_at: since, counted: 0 }
-    }
-
-    /// No bytes are the end.
-    pub async fn read(&mut self, bytes_max: usize) -> io::Result<(Vec<u8>, Time)> {
-        loop {
-            if self.counted == 0 {
-                self.since = std::mem::replace(&mut self.looked_at, Time::now());
-                self.counted = rustix::io::ioctl_fionread(self.socket)? as usize;
-                self.since = if self.counted == 0 { self.looked_at } else { self.since };
-            }
-            let Ok(readiness) = timeout(LOOK_GAP, self.socket.readable()).await else { continue };
-            readiness?;
-            let mut bytes = Vec::with_capacity(bytes_max.min(PIECE_BYTES_MAX));
-            match self.socket.try_read_buf(&mut bytes) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-                outcome => {
-                    self.counted = self.counted.saturating_sub(outcome?);
-                    return Ok((bytes, self.since));
-                }
-            }
-        }
-    }
-
-    /// For when the program has been pushed back, which is no delay of the tunnel's.
-    pub fn forgive(&mut self) {
-        *self = Inflow::new(self.socket, Time::now());
-    }
+/// What has become of the bytes that were written.
+pub struct Delivery {
+    /// Nothing more can be sent or will come.
+    pub is_over: bool,
+    /// The program's machine has all, the end included.
+    pub is_complete: bool,
+    pub acknowledged_bytes: u64,
+    /// That machine has not answered a repeat. One whose program merely does not read goes on answering.
+    pub is_unanswered: bool,
 }
 
 /// A listener hands these settings on.
-fn new_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+pub fn prepare(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
+    // Otherwise a read passes over an urgent byte.
+    sockopt::set_socket_oobinline(&socket, true)?;
     sockopt::set_tcp_nodelay(&socket, true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEPALIVE_IDLE)?;
     sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_GAP)?;
+    sockopt::set_tcp_keepcnt(&socket, KEEPALIVE_PROBES)?;
     Ok(socket)
 }
 
-fn no_address() -> io::Error {
-    io::Error::new(io::ErrorKind::NotFound, "the name has no address")
+pub fn has_news(socket: impl AsFd, kind: PollFlags) -> bool {
+    let mut question = [PollFd::new(&socket, kind)];
+    rustix::io::retry_on_intr(|| poll(&mut question, Some(&Timespec::default()))).expect("it does not wait");
+    question[0].revents().contains(kind)
+}
+
+impl Socket {
+    pub fn new(stream: tokio::net::TcpStream) -> io::Result<Socket> {
+        Ok(Socket { stream: stream.into_std()?, was_cut: false })
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(&self.stream).unwrap_or(0) as usize
+    }
+
+    /// After [`Input::End`] or [`Input::Cut`] it must not be asked again.
+    pub fn input(&self) -> Input {
+        match self.stream.peek(&mut [0]) {
+            Ok(0) if self.was_cut => Input::Cut,
+            Ok(0) => Input::End,
+            Ok(_) => Input::Bytes(self.waiting_bytes().max(1)),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Input::Nothing,
+            Err(_) => Input::Cut,
+        }
+    }
+
+    /// Of those that [`Socket::input`] has shown. Also tells whether the first was urgent.
+    pub fn read(&self, bytes_max: usize) -> io::Result<(Vec<u8>, bool)> {
+        // A read stops before an urgent byte, so one that takes it has begun with it.
+        let (mut bytes, had_urgent) = (Vec::with_capacity(bytes_max), has_news(self, PollFlags::PRI));
+        rustix::io::read(&self.stream, spare_capacity(&mut bytes))?;
+        Ok((bytes, had_urgent && !has_news(self, PollFlags::PRI)))
+    }
+
+    /// 0 if the program pushes back. After an error it must not be called again.
+    pub fn write(&mut self, bytes: &[u8], is_urgent: bool) -> io::Result<usize> {
+        let flags = if is_urgent { SendFlags::NOSIGNAL | SendFlags::OOB } else { SendFlags::NOSIGNAL };
+        match rustix::net::send(&self.stream, bytes, flags) {
+            Err(Errno::AGAIN) => Ok(0),
+            // The kernel reports a reset as a broken pipe only if the end had come before it.
+            outcome => Ok(outcome.inspect_err(|error| self.was_cut = *error != Errno::PIPE)?),
+        }
+    }
+
+    /// A program that has gone needs no end.
+    pub fn write_end(&self) {
+        self.stream.shutdown(Shutdown::Write).ok();
+    }
+
+    pub fn delivery(&self) -> Delivery {
+        let info = scree_net::tcp_info(&self.stream);
+        let is_repeat_unanswered = info.tcpi_retransmits > 0 && info.tcpi_last_data_sent < info.tcpi_last_ack_recv;
+        // The probes of a closed window grow rare, and the kernel would go on with them for half an hour.
+        let are_probes_unanswered =
+            info.tcpi_probes > 1 && Duration::from_millis(info.tcpi_last_ack_recv.into()) > VANISHED_AFTER;
+        Delivery {
+            is_over: info.tcpi_state == TCP_CLOSE,
+            is_complete: info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
+            acknowledged_bytes: info.tcpi_bytes_acked,
+            is_unanswered: is_repeat_unanswered || are_probes_unanswered,
+        }
+    }
+
+    /// Any other end of a socket is a reset, also that of the process.
+    pub fn close_cleanly(self) {
+        sockopt::set_socket_linger(&self.stream, None).ok();
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.stream.as_fd()
+    }
 }

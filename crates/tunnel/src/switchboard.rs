@@ -1,78 +1,48 @@
-//! Finds the far tunnel, and hands its frames to their connections. It never waits for a program.
+//! Finds the far tunnel, and hands its frames to the exchange. It never waits for a program.
 //!
 //! A run of the far tunnel becomes the peer by a greeting that names this run, and so cannot be from before it.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Result;
 use futures_util::stream::{self, StreamExt};
 use scree_api::Reader;
 use scree_api::v1::{Mark, Message};
-use tokio::net::TcpStream;
-use tokio::sync::{Semaphore, watch};
-use tokio::task::JoinSet;
+use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 use tonic::Status;
 
+use crate::budget::Share;
 use crate::clock::Time;
-use crate::connection::{self, Handle, Origin};
-use crate::frame::{Body, ConnectionId, Frame, Part, Run};
-use crate::limits::{BUSY_GREETING_GAP, CONNECTIONS_MAX, IDLE_GREETING_GAP, PIECE_COST, UNWRITTEN_BYTES_MAX};
-use crate::link::{Link, Peer};
-use crate::socket::Entrance;
-use crate::window::Pool;
+use crate::entrance::Entrance;
+use crate::exchange::Exchange;
+use crate::frame::{Body, Frame, Part};
+use crate::limits::{BUSY_GREETING_GAP, IDLE_GREETING_GAP, LOOK_GAP, pushback_greeting_gap};
+use crate::link::Peer;
 
-pub enum Side {
-    Listen(Entrance),
-    Connect(Arc<str>),
-}
-
-pub struct Switchboard {
-    link: Arc<Link>,
+pub struct Switchboard<'a> {
+    exchange: Exchange<'a>,
     /// The far tunnel's producers have names that begin so. A site's rights go by those.
     far_prefix: String,
-    max_delay: Duration,
-    target: Option<Arc<str>>,
-    peer: Option<Arc<Peer>>,
-    /// `None` if the next greeting is due.
-    greeted_at: Option<Time>,
-    /// Those that have called before there was a peer.
-    early: Vec<(TcpStream, Time)>,
-    connections: BTreeMap<ConnectionId, Handle>,
-    tasks: JoinSet<ConnectionId>,
-    pool: Pool,
-    unwritten: Arc<Semaphore>,
 }
 
-impl Switchboard {
-    pub fn new(link: Arc<Link>, far_prefix: String, max_delay: Duration) -> Switchboard {
-        Switchboard {
-            link,
-            far_prefix,
-            max_delay,
-            target: None,
-            peer: None,
-            greeted_at: None,
-            early: Vec::new(),
-            connections: BTreeMap::new(),
-            tasks: JoinSet::new(),
-            pool: Pool::default(),
-            unwritten: Semaphore::new(UNWRITTEN_BYTES_MAX).into(),
-        }
+impl<'a> Switchboard<'a> {
+    pub fn new(exchange: Exchange<'a>, far_prefix: String) -> Switchboard<'a> {
+        Switchboard { exchange, far_prefix }
     }
 
     /// Until the stream cannot be read on. `progress` gets the mark of all that it has dealt with.
-    pub async fn run(mut self, side: Side, mut reader: Reader, progress: watch::Sender<Mark>) -> Status {
-        let entrance;
-        (entrance, self.target) = match side {
-            Side::Listen(entrance) => (Some(entrance), None),
-            Side::Connect(target) => (None, Some(target)),
-        };
+    pub async fn run(
+        mut self,
+        entrance: Option<Entrance>,
+        mut reader: Reader,
+        progress: watch::Sender<Mark>,
+    ) -> Status {
         let accept = |mut entrance: Entrance| async { Some((entrance.next().await, entrance)) };
         let mut callers = pin!(stream::iter(entrance).flat_map(|it| stream::unfold(it, accept)).fuse());
-        let mut ticks = interval(BUSY_GREETING_GAP);
+        let mut receipts = self.exchange.link.producer.progress();
+        let mut ticks = interval(LOOK_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
@@ -81,122 +51,88 @@ impl Switchboard {
                         Ok(messages) => messages.unwrap_or_default(),
                         Err(status) => return status,
                     };
-                    for message in &messages {
-                        self.handle_message(message).await;
-                    }
+                    self.handle_messages(&messages);
                     messages.last().and_then(Message::mark).map(|mark| progress.send(mark));
                 }
-                Some((socket, since)) = callers.next() => self.handle_caller(socket, since),
-                Some(id) = self.tasks.join_next() => drop(self.connections.remove(&id.expect("no connection panics"))),
-                _ = ticks.tick() => self.handle_tick().await,
-            }
-        }
-    }
-
-    async fn handle_tick(&mut self) {
-        for _ in self.early.extract_if(.., |(_, since)| since.elapsed() > self.max_delay) {
-            tracing::warn!("a connection is reset: no tunnel of this name has answered from the far site");
-        }
-        if !self.tasks.is_empty() || self.greeted_at.is_none_or(|time| time.elapsed() >= IDLE_GREETING_GAP) {
-            self.greet(self.peer.as_ref().map(|peer| peer.run)).await;
-        }
-    }
-
-    fn handle_caller(&mut self, socket: TcpStream, since: Time) {
-        match self.peer.clone() {
-            _ if self.tasks.len() + self.early.len() >= CONNECTIONS_MAX => {
-                tracing::warn!("a connection is reset: there are {CONNECTIONS_MAX} already");
-            }
-            Some(peer) => self.open(rand::random(), Origin::Accepted(socket, since), peer),
-            None => self.early.push((socket, since)),
-        }
-    }
-
-    async fn handle_message(&mut self, message: &Message) {
-        if !message.producer.starts_with(&self.far_prefix) {
-            return;
-        }
-        let Some(frame) = Frame::decode(&message.payload) else {
-            tracing::warn!(message.position, "the far tunnel cannot be understood, and may be of another version");
-            return self.reset_all("it may have missed some bytes");
-        };
-        let peer = self.peer.clone().filter(|peer| peer.run == frame.from);
-        peer.iter().for_each(|peer| peer.note_heard(frame.sent_at));
-        match (frame.to == Some(self.link.run), peer, &frame.body) {
-            (false, None, Body::Greeting { .. }) => self.greet(Some(frame.from)).await,
-            // It has taken another for this one. An answer at once would never end if that other is alive.
-            (false, Some(_), _) => self.greeted_at = None,
-            (true, None, &Body::Greeting { max_delay_ms }) => {
-                let max_delay = self.max_delay.min(Duration::from_millis(max_delay_ms.into()));
-                self.adopt(Peer::new(self.link.clone(), &frame, max_delay)).await;
-            }
-            (true, None, &Body::Part { connection, since, part: Part::Open }) => {
-                self.link.send(Some(frame.from), Body::Part { connection, since, part: Part::Reset }).await;
-            }
-            (true, Some(peer), _) => {
-                if let Body::Part { connection, since, part } = frame.body {
-                    self.handle_part(peer, connection, since.elapsed(), part).await;
+                Some(caller) = callers.next(), if self.exchange.takes_callers() => self.exchange.handle_caller(caller),
+                Ok(()) = receipts.changed() => {}
+                () = self.exchange.wait() => {}
+                _ = ticks.tick() => {
+                    self.exchange.look();
+                    self.greet_if_due();
                 }
             }
-            (_, None, Body::Part { .. }) => {}
+            let saved_through = receipts.borrow_and_update().saved_through;
+            self.exchange.link.note_saved(saved_through);
+            self.exchange.serve();
         }
     }
 
-    async fn adopt(&mut self, peer: Arc<Peer>) {
-        tracing::info!("the far tunnel has answered");
-        self.reset_all("the far tunnel has restarted, or there are two of its name");
-        self.greet(Some(peer.run)).await;
-        self.peer = Some(peer);
-        std::mem::take(&mut self.early).into_iter().for_each(|(socket, since)| self.handle_caller(socket, since));
-    }
-
-    async fn handle_part(&mut self, peer: Arc<Peer>, id: ConnectionId, age: Duration, part: Part) {
-        let late = || format!("it was held up for {:.1} s, and the limit is {:?}", age.as_secs_f32(), peer.max_delay);
-        let outcome = match (part, self.connections.get(&id)) {
-            (Part::Open, None) => {
-                let refusal = match self.target.clone() {
-                    Some(_) if age > peer.max_delay => late(),
-                    Some(target) if self.tasks.len() < 2 * CONNECTIONS_MAX => {
-                        return self.open(id, Origin::Target(target), peer);
-                    }
-                    _ => "this tunnel opens no more".to_owned(),
-                };
-                tracing::warn!("a connection is refused: {refusal}");
-                return peer.send(id, Time::now(), Part::Reset).await;
-            }
-            (_, None) => return,
-            (Part::Reset, _) => Err("the far side has reset it".to_owned()),
-            _ if age > peer.max_delay => Err(late()),
-            (Part::Credit(credit), Some(handle)) => {
-                return handle.window.send_modify(|window| window.note_credit(Time::now(), credit as usize));
-            }
-            (Part::End, Some(handle)) => self.pass(handle, Vec::new()),
-            (Part::Bytes(bytes), Some(handle)) if !bytes.is_empty() => self.pass(handle, bytes),
-            (Part::Open | Part::Bytes(_), _) => Err("the far tunnel has broken the protocol".to_owned()),
+    fn greet_if_due(&mut self) {
+        let gap = match (self.exchange.is_idle(), self.exchange.has_slow_reader()) {
+            (true, _) => IDLE_GREETING_GAP,
+            (false, false) => BUSY_GREETING_GAP,
+            (false, true) => pushback_greeting_gap(self.exchange.link.max_delay()),
         };
-        if let Err(reason) = outcome {
-            self.connections.remove(&id).map(|handle| handle.reset.send(reason));
+        let link = &mut self.exchange.link;
+        if link.greeted_at.is_none_or(|time| time.elapsed() >= gap) {
+            link.greet(link.peer.as_ref().map(|peer| peer.run));
         }
     }
 
-    fn pass(&self, handle: &Handle, bytes: Vec<u8>) -> Result<(), String> {
-        let room = self.unwritten.clone().try_acquire_many_owned((bytes.len() + PIECE_COST) as u32);
-        let room = room.map_err(|_| "the far tunnel has overrun its windows")?;
-        Ok(handle.pieces.send((bytes, room)).map_err(|_| "bytes have come after its end")?)
+    fn handle_messages(&mut self, messages: &[Message]) {
+        let own = messages.iter().filter(|message| message.producer.starts_with(&self.far_prefix));
+        let frames: Vec<Result<Frame>> = own.map(|message| Frame::decode(&message.payload)).collect();
+        // A later frame can show that the ages of the earlier ones are too low.
+        let (now, run) = (Time::now(), self.exchange.link.run);
+        if frames.iter().flatten().any(|frame| frame.to == Some(run) && frame.sent_at_far > Some(now)) {
+            self.start_again();
+        }
+        for frame in frames {
+            match frame {
+                Ok(frame) => self.handle_frame(frame),
+                Err(error) => {
+                    tracing::warn!("{error:#}");
+                    self.exchange.reset_all("it may have missed some bytes");
+                    self.exchange.link.peer = None;
+                }
+            }
+        }
     }
 
-    fn open(&mut self, id: ConnectionId, origin: Origin, peer: Arc<Peer>) {
-        let (handle, task) = connection::open(id, origin, peer, self.pool.clone());
-        self.connections.insert(id, handle);
-        self.tasks.spawn(task);
+    /// As a new run, whose clock the far tunnel must learn anew.
+    fn start_again(&mut self) {
+        tracing::warn!("this machine's clock has stood still or run slow, so the ages of bytes are unknown");
+        self.exchange.reset_all("its bytes may be too old");
+        let link = &mut self.exchange.link;
+        (link.run, link.peer) = (rand::random(), None);
+        link.greet(None);
     }
 
-    fn reset_all(&mut self, reason: &str) {
-        std::mem::take(&mut self.connections).into_values().for_each(|it| _ = it.reset.send(reason.to_owned()));
-    }
-
-    async fn greet(&mut self, to: Option<Run>) {
-        self.greeted_at = Some(Time::now());
-        self.link.send(to, Body::Greeting { max_delay_ms: self.max_delay.as_millis() as u32 }).await;
+    fn handle_frame(&mut self, frame: Frame) {
+        let link = &mut self.exchange.link;
+        let peer = link.peer.as_mut().filter(|peer| peer.run == frame.from);
+        let is_from_peer = peer.map(|peer| peer.note_heard(frame.sent_at)).is_some();
+        match (frame.to == Some(link.run), is_from_peer, frame.body) {
+            (false, false, Body::Greeting { .. }) => link.greet(Some(frame.from)),
+            // It has taken another for this one. An answer at once would never end if that other is alive.
+            (false, true, _) => link.greeted_at = None,
+            (true, false, Body::Greeting { max_delay_ms }) => {
+                tracing::info!("the far tunnel has answered");
+                self.exchange.reset_all("the far tunnel has restarted, or there are two of its name");
+                let link = &mut self.exchange.link;
+                link.peer = Some(Peer::new(frame.from, frame.sent_at, Duration::from_millis(max_delay_ms.into())));
+                link.greet(Some(frame.from));
+            }
+            (true, false, Body::Part { connection, part: Part::Open, .. }) => {
+                link.send(Share::Commands, Some(frame.from), Body::Part { connection, age_us: 0, part: Part::Reset });
+            }
+            (true, true, Body::Part { connection, age_us, part }) => {
+                // Only a refusal comes without this machine's time, and needs none.
+                let since = frame.sent_at_far.unwrap_or_else(Time::now) - Duration::from_micros(age_us);
+                self.exchange.handle_part(connection, since, part);
+            }
+            (true, true, Body::Greeting { .. }) | (_, false, Body::Part { .. }) => {}
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::os::fd::AsRawFd;
 use crate::tcp::black_hole::Progress;
 
 pub fn progress(socket: &impl AsRawFd) -> Progress {
-    let info = info(socket);
+    let info = tcp_info(socket);
     Progress {
         acknowledged_bytes: info.tcpi_bytes_acked,
         in_flight_bytes: info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans + info.tcpi_bytes_acked),
@@ -17,7 +17,7 @@ pub fn progress(socket: &impl AsRawFd) -> Progress {
 }
 
 #[expect(unsafe_code, reason = "no library offers TCP_INFO safely")]
-fn info(socket: &impl AsRawFd) -> libc::tcp_info {
+pub fn tcp_info(socket: &impl AsRawFd) -> libc::tcp_info {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct holds integers alone, so any bytes are valid. The kernel writes `length` of them at most.
     unsafe {
