@@ -14,3 +14,20 @@ a name cannot confirm under one, since that would pass all before its start for 
 
 Bisecting the log by time skips messages once a clock has stepped back. The Kafka front end had an index for that, which has moved to the endpoint, with the search. It starts at the first
 search, or with Kafka, so a stream that nobody searches reads nothing twice. Its speed was not measured again.
+
+## As of the reader's beginning
+
+The answer to "now" waits for the sender, since a displaced receiver has an old end. It used to be the end at that answer, which the backlog of an outage can overtake.
+
+| Option | Outcome |
+|---|---|
+| The end at the question, or the sender's head if that is higher | It skips if the receiver has started during the outage, since the head is all that the sender has accepted. |
+| A bound that the first answer gives, and that each repeat brings back | A client connects to a group during an election too. Its first question then arrives late, and races the backlog. |
+| Times of acceptance alone | They need the sender's clock to agree with the receiver's. |
+| **Each term keeps when its end rose, and a question says how old its reader is** | It needs no common clock. The first answer also gives a stamp, which outlasts the term. |
+
+A term's first end is the higher of its log's and its anchor's, so an emptied folder knows where the stream was. The receiver refuses "now" in three cases: the sender tells
+of more saved messages than the term knew when the reader began; an earlier term's stamp has a lower end; or the reader is older than the term, and the last message before its start was
+accepted after it began. Only the last goes by clocks. It covers a reader that never reached the earlier term while that went on saving.
+
+A Kafka client brings no stamp. Its connection keeps the first question, so only a client that reconnects asks anew.

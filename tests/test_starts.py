@@ -1,15 +1,26 @@
 """A reader begins with the oldest message, now, or at a time."""
 
 import json
+import shutil
 import subprocess
+import threading
 import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
+import grpc
 import pytest
 import scree
-from conftest import PROGRAMS, eventually, run_scree
+from conftest import PATIENCE_S, PROGRAMS, eventually, run_scree
 from conftest import start as start_process
+from kafka_site import ADMIN, API, Site, partition
+from scree.scree_pb2 import LocateRequest, LocateResponse
 from streams_site import Sites
+from test_kafka_clients import await_leader
+from test_kafka_protocol import LATEST, PASSING, fill
 
 
 def send(sites, *payloads):
@@ -54,9 +65,11 @@ def test_each_start_is_where_it_says_also_through_a_restart(stack, folder):
 
 def test_the_oldest_follows_pruning_and_needs_no_sender(stack, folder):
     sites = Sites(stack, folder, segment_bytes=16 << 10, keep_bytes=1 << 16).start_all()
+    send(sites, *[b"x" * 20_000] * 3)
     early = reader(sites, "oldest")
-    eventually(lambda: send(sites, *[b"x" * 20_000] * 5) or "no longer kept" in read(sites, "1").stderr)
-    assert next(early).position > 1
+    eventually(lambda: send(sites, b"x" * 20_000) or "no longer kept" in read(sites, "1").stderr)
+    with suppress(scree.Refused):  # If pruning has gone beyond those three.
+        assert 1 < next(early).position <= 4
     send(sites, b"last")
     sites.kill("sender")
     for start in ["oldest", "2001-01-01T00:00:00Z"]:
@@ -85,3 +98,155 @@ def test_heartbeats_do_not_keep_a_start_from_being_found_across_a_long_round_tri
     lines.readline()
     mesh.inject("resume", nodes=["sender"])
     eventually(lambda: json.loads(lines.readline()).get("position") == 1)
+
+
+def test_the_oldest_never_follows_pruning_beyond_what_was_there(stack: ExitStack, folder: Path) -> None:
+    sites = Sites(stack, folder, segment_bytes=16 << 10, keep_bytes=1 << 16).start_all()
+    on_empty = reader(sites, "oldest")
+    send(sites, b"a")
+    later = reader(sites, "oldest")
+    eventually(lambda: send(sites, *[b"x" * 20_000] * 5) or "no longer kept" in read(sites, "2").stderr)
+    for it in [on_empty, later]:
+        with pytest.raises(scree.Refused, match="no longer kept"):
+            next(it)
+
+
+def test_a_named_start_that_allows_being_behind_is_refused_without_a_sender(stack: ExitStack, folder: Path) -> None:
+    sites = Sites(stack, folder, readers=["scada"]).start_all()
+    send(sites, b"a")
+    for node in ["sender", "receiver"]:
+        sites.kill(node)
+    sites.start("receiver")
+    eventually(lambda: read(sites, "oldest", "--allow-behind").stdout == "a\n")
+    assert "give it a position" in read(sites, "oldest", "--allow-behind", "--as", "scada").stderr
+
+
+def test_a_named_reader_begins_by_itself_after_a_rollback(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder, stream={"readers": ["scada"]})
+    fill(site, 2)
+    site.copy_data("data", "backup")
+    fill(site, 5)
+    site.roll_back("backup")
+    fill(site, 2)
+    for position in [1, 4]:
+        with scree.Reader(site.addresses("receiver", API), start="now", name="scada") as named:
+            assert [next(named).position for _ in range(position, 5)] == list(range(position, 5))
+            named.confirm("scada", 3)
+
+
+def begin_everywhere(site: Site, monkeypatch: pytest.MonkeyPatch) -> Callable[[], set[int | str]]:
+    """Returns once readers of "now" have connected. Its result gives their first positions, or their errors."""
+    address, has_begun, wait = site.addresses("receiver", API), threading.Event(), scree._reader.wait
+    eventually(lambda: "cannot reach" not in run_scree("read", "--at", address, "--allow-behind").stderr)
+    monkeypatch.setattr(scree._reader, "wait", lambda pending: has_begun.set() or wait(pending))
+    pool = ThreadPoolExecutor()
+    site.stack.callback(pool.shutdown, wait=False)
+    library = pool.submit(lambda: next(site.stack.enter_context(scree.Reader(address, start="now"))).position)
+    words = [PROGRAMS / "scree", "read", "--at", address, "--from", "now", "--follow", "--heartbeats", "--json"]
+    command = start_process(site.stack, words, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+    assert command.stdout.readline() and has_begun.wait(PATIENCE_S)
+
+    def outcomes() -> set[int | str]:
+        positions = (json.loads(line).get("position") for line in command.stdout)
+        printed = next(filter(None, positions), None) or command.stderr.read()
+        error = library.exception(PATIENCE_S)
+        both = [printed, str(error) if error else library.result()]
+        return {"refused" if "cannot tell which" in str(it) else it for it in both}
+
+    return outcomes
+
+
+def restart(site: Site, end: str, *lost: str) -> None:
+    for node in site.members[end]:
+        site.kill(node)
+    for node in site.members[end]:
+        for name in lost:
+            shutil.rmtree(site.folder / node / name)
+        site.start(node)
+
+
+def accept(site: Site, count: int) -> None:
+    producer = scree.Producer(site.addresses("sender", API), "desk", after=scree.Bookmark())
+    site.stack.callback(producer.close)
+    for _ in range(count):
+        producer.send(b"open")
+    status = ["status", "--json", "--at", site.addresses("sender", ADMIN)]
+    eventually(lambda: json.loads(run_scree(*status).stdout or "{}").get("synced_through") == 3 + count)
+
+
+@pytest.mark.parametrize(
+    ("members", "before", "after"),
+    [
+        *((1, before, after) for before in ["", "receiver", "disk"] for after in ["", "receiver", "sender"]),
+        (1, "receiver", "receiver sender"),
+        (3, "", ""),
+        (3, "receiver", "receiver"),
+    ],
+)
+def test_now_is_when_the_reader_began_whatever_restarts_in_an_outage(
+    stack: ExitStack, folder: Path, monkeypatch: pytest.MonkeyPatch, members: int, before: str, after: str
+) -> None:
+    site = Site(stack, folder, members)
+    fill(site, 3, node=await_leader(site, "sender"))
+    await_leader(site, "sender")
+    site.kill("r0")
+    if before:
+        restart(site, "receiver", *["data"] * (before == "disk"))
+    outcomes = begin_everywhere(site, monkeypatch)
+    accept(site, 10)
+    for end in after.split():
+        restart(site, end)
+    site.start("r0")
+    assert outcomes() == {4}
+
+
+def test_nor_is_it_moved_by_what_is_saved_before_the_first_question_arrives(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder)
+    fill(site, 3)
+    with grpc.insecure_channel(site.addresses("receiver", API)) as channel:
+        call = channel.unary_unary(
+            "/scree.v1.Receiver/Locate", LocateRequest.SerializeToString, LocateResponse.FromString
+        )
+        stamp = call(LocateRequest(start=LocateRequest.NOW, wants_only_stamp=True), wait_for_ready=True).stamp
+        fill(site, 3)
+        assert call(LocateRequest(start=LocateRequest.NOW, stamp=stamp)).from_position == 4
+        assert call(LocateRequest(start=LocateRequest.NOW)).from_position == 7
+        # A restarted receiver has only the stamp and the times of acceptance to go by.
+        restart(site, "receiver")
+        site.bare("receiver")
+        for earlier in [stamp, b""]:
+            with pytest.raises(grpc.RpcError, match="cannot tell which"):
+                call(LocateRequest(start=LocateRequest.NOW, stamp=earlier, age_us=10**9), wait_for_ready=True)
+
+
+def test_a_receiver_that_knows_nothing_of_the_past_refuses_those_who_asked_before_it_heard(
+    stack: ExitStack, folder: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    site = Site(stack, folder)
+    await_leader(site, "sender")
+    site.kill("receiver")
+    shutil.copytree(folder / "receiver", folder / "copy")
+    site.start("receiver")
+    fill(site, 3)
+    for node in ["r0", "receiver"]:
+        site.kill(node)
+    shutil.rmtree(folder / "receiver")
+    (folder / "copy").rename(folder / "receiver")
+    site.start("receiver")
+    outcomes = begin_everywhere(site, monkeypatch)
+    accept(site, 10)
+    site.start("r0")
+    assert outcomes() == {"refused"}
+
+
+def test_kafkas_latest_offset_is_that_of_the_first_question(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder)
+    fill(site, 3)
+    site.kill("r0")
+    restart(site, "receiver")
+    consumer = site.bare("receiver")
+    accept(site, 10)
+    assert consumer.offset_at(LATEST)[0] in PASSING
+    consumer.send(2, 1, (-1).to_bytes(4, signed=True) + partition(LATEST.to_bytes(8, signed=True)))
+    site.start("r0")
+    assert consumer.about_partition(0, ">h8xq")[:2] == (0, 3)

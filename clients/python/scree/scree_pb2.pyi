@@ -275,7 +275,7 @@ class DescribeResponse(_message.Message):
     def __init__(self, first_position: _Optional[int] = ..., end_position: _Optional[int] = ..., stream: _Optional[str] = ...) -> None: ...
 
 class LocateRequest(_message.Message):
-    __slots__ = ("start", "unix_us", "reader", "allow_behind", "stream")
+    __slots__ = ("start", "unix_us", "reader", "allow_behind", "age_us", "stamp", "wants_only_stamp", "stream")
     class Start(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         START_UNSPECIFIED: _ClassVar[LocateRequest.Start]
@@ -290,24 +290,32 @@ class LocateRequest(_message.Message):
     UNIX_US_FIELD_NUMBER: _ClassVar[int]
     READER_FIELD_NUMBER: _ClassVar[int]
     ALLOW_BEHIND_FIELD_NUMBER: _ClassVar[int]
+    AGE_US_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
+    WANTS_ONLY_STAMP_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
     start: LocateRequest.Start
     unix_us: int
     reader: str
     allow_behind: bool
+    age_us: int
+    stamp: bytes
+    wants_only_stamp: bool
     stream: str
-    def __init__(self, start: _Optional[_Union[LocateRequest.Start, str]] = ..., unix_us: _Optional[int] = ..., reader: _Optional[str] = ..., allow_behind: bool = ..., stream: _Optional[str] = ...) -> None: ...
+    def __init__(self, start: _Optional[_Union[LocateRequest.Start, str]] = ..., unix_us: _Optional[int] = ..., reader: _Optional[str] = ..., allow_behind: bool = ..., age_us: _Optional[int] = ..., stamp: _Optional[bytes] = ..., wants_only_stamp: bool = ..., stream: _Optional[str] = ...) -> None: ...
 
 class LocateResponse(_message.Message):
-    __slots__ = ("from_position", "after", "accepted_unix_us", "is_held_back", "stream")
+    __slots__ = ("from_position", "after", "accepted_unix_us", "is_held_back", "stamp", "stream")
     FROM_POSITION_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     ACCEPTED_UNIX_US_FIELD_NUMBER: _ClassVar[int]
     IS_HELD_BACK_FIELD_NUMBER: _ClassVar[int]
+    STAMP_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
     from_position: int
     after: Mark
     accepted_unix_us: int
     is_held_back: bool
+    stamp: bytes
     stream: str
-    def __init__(self, from_position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., accepted_unix_us: _Optional[int] = ..., is_held_back: bool = ..., stream: _Optional[str] = ...) -> None: ...
+    def __init__(self, from_position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., accepted_unix_us: _Optional[int] = ..., is_held_back: bool = ..., stamp: _Optional[bytes] = ..., stream: _Optional[str] = ...) -> None: ...

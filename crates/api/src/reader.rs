@@ -13,7 +13,7 @@ use crate::lease::{Lease, generation_of, is_fenced};
 use crate::reader_client::ReaderClient;
 use crate::reply::{is_transient, root_cause};
 use crate::silence::{self, Silence};
-use crate::v1::locate_request::Start::Oldest;
+use crate::start::{Locator, Start};
 use crate::v1::{
     ConfirmRequest, DescribeResponse, Heartbeat, LocateRequest, LocateResponse, Message, PollRequest, ReadRequest,
     ReadResponse,
@@ -62,9 +62,9 @@ struct Feed {
 }
 
 struct Origin {
-    request: LocateRequest,
+    locator: Locator,
     /// It outlasts a wait that is dropped, as one is at each heartbeat.
-    asking: Option<BoxFuture<'static, Result<LocateResponse, Status>>>,
+    asking: Option<BoxFuture<'static, (Locator, Result<LocateResponse, Status>)>>,
     answer: Option<LocateResponse>,
 }
 
@@ -119,17 +119,18 @@ impl Reader {
         Reader { feed, pulse: None, reminders: BTreeMap::new() }
     }
 
-    /// Has a new reader begin at a [`Start`](crate::Start), in place of its request's position and mark. One with a name
+    /// Has a new reader begin at a [`Start`], in place of its request's position and mark. One with a name
     /// never begins beyond the first message that the name has not confirmed, and it can confirm under no other.
     pub fn starting(mut self, start: impl Into<LocateRequest>) -> Reader {
         let ReadRequest { reader, allow_behind, done_through, after, .. } = &mut self.feed.request;
         (*done_through, *after) = (Some(0), None);
         let request = LocateRequest { reader: reader.clone(), allow_behind: *allow_behind, ..start.into() };
-        self.feed.origin = Some(Origin { request, asking: None, answer: None });
+        self.feed.origin =
+            Some(Origin { locator: Locator::new(self.feed.client.clone(), request), asking: None, answer: None });
         self
     }
 
-    /// Fixes that start, and so what "now" is, or else the first wait for an event does. It waits out any outage, also
+    /// Finds that start, or else the first wait for an event does. It waits out any outage, also
     /// the sender's. `None` for a reader that was given a position.
     pub async fn locate(&mut self) -> Result<Option<LocateResponse>, Status> {
         self.feed.locate().await?;
@@ -281,8 +282,9 @@ impl Feed {
     }
 
     async fn locate(&mut self) -> Result<(), Status> {
-        if let Some(Origin { request, asking, answer: answer @ None }) = &mut self.origin {
-            let outcome = asking.get_or_insert_with(|| locate_with(self.client.clone(), request.clone()).boxed()).await;
+        if let Some(Origin { locator, asking, answer: answer @ None }) = &mut self.origin {
+            let outcome;
+            (*locator, outcome) = asking.get_or_insert_with(|| locate_with(locator.clone()).boxed()).await;
             *asking = None;
             let answer = answer.insert(outcome?);
             if answer.is_held_back {
@@ -295,8 +297,8 @@ impl Feed {
 
     /// Says whether it waits for the oldest message, and that has become another.
     async fn follow_pruning(&mut self) -> Result<bool, Status> {
-        let (position, is_oldest) = (self.request.from_position, |it: &&mut Origin| it.request.start() == Oldest);
-        let Some(origin) = self.origin.as_mut().filter(is_oldest) else { return Ok(false) };
+        let position = self.request.from_position;
+        let Some(origin) = self.origin.as_mut().filter(|it| it.locator.may_move()) else { return Ok(false) };
         origin.answer.take_if(|it| it.from_position == position);
         self.locate().await.map(|()| self.request.from_position > position)
     }
@@ -431,19 +433,31 @@ impl Feed {
     }
 }
 
-/// Where the stream begins and ends. Waits out any outage, also the sender's.
+/// Where the stream begins, and where it ended at this call. Waits out any outage, also the sender's.
 pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, Status> {
-    let client = ReaderClient::new(channel.into());
-    insist(|| async { client.clone().describe().await }).await
+    let channel: Channel = channel.into();
+    let client = ReaderClient::new(channel.clone());
+    let (described, now) =
+        tokio::join!(insist(|| async { client.clone().describe().await }), locate(channel, Start::Now));
+    // A repeated `Describe` is as of the repeat.
+    let (described, next) = (described?, now.map_or(u64::MAX, |now| now.from_position.max(1)));
+    let (first_position, end_position) = (described.first_position.min(next), described.end_position.min(next - 1));
+    Ok(DescribeResponse { first_position, end_position, ..described })
 }
 
-/// Where a [`Start`](crate::Start) is. Waits out any outage, also the sender's.
+/// Where a [`Start`] is, as of this call. Waits out any outage, also the sender's.
 pub async fn locate(channel: impl Into<Channel>, start: impl Into<LocateRequest>) -> Result<LocateResponse, Status> {
-    locate_with(ReaderClient::new(channel.into()), start.into()).await
+    locate_with(Locator::new(ReaderClient::new(channel.into()), start.into())).await.1
 }
 
-async fn locate_with(client: ReaderClient, request: LocateRequest) -> Result<LocateResponse, Status> {
-    insist(|| async { client.clone().locate(request.clone()).await }).await
+async fn locate_with(mut locator: Locator) -> (Locator, Result<LocateResponse, Status>) {
+    let mut warned = None;
+    loop {
+        match locator.ask().await {
+            Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
+            outcome => return (locator, outcome),
+        }
+    }
 }
 
 async fn insist<T, F: Future<Output = Result<Response<T>, Status>>>(call: impl Fn() -> F) -> Result<T, Status> {

@@ -1,11 +1,16 @@
 //! Where a reader begins that has no position.
 
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
+use tonic::Status;
+
+use crate::control::within;
 use crate::message::unix_us;
-use crate::v1::{LocateRequest, locate_request};
+use crate::reader_client::ReaderClient;
+use crate::silence;
+use crate::v1::{LocateRequest, LocateResponse, locate_request};
 
-/// For [`Reader::starting`](crate::Reader::starting).
+/// For [`Reader::starting`](crate::Reader::starting). Whatever is sent after that call arrives, or the reader fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
     /// With the oldest message that the receiver keeps.
@@ -24,5 +29,43 @@ impl From<Start> for LocateRequest {
             Start::Time(time) => (locate_request::Start::Time, unix_us(time)),
         };
         LocateRequest { start: start.into(), unix_us, ..LocateRequest::default() }
+    }
+}
+
+/// Asks where a start is, always as of the moment at which this was made.
+#[derive(Clone)]
+pub(crate) struct Locator {
+    client: ReaderClient,
+    /// It has the last stamp.
+    request: LocateRequest,
+    began_at: Instant,
+}
+
+impl Locator {
+    pub fn new(client: ReaderClient, request: LocateRequest) -> Locator {
+        Locator { client, request, began_at: Instant::now() }
+    }
+
+    /// Whether pruning can have moved the start. A receiver that gives no stamp would move it without a bound.
+    pub fn may_move(&self) -> bool {
+        self.request.start() == locate_request::Start::Oldest && !self.request.stamp.is_empty()
+    }
+
+    /// One try. The stamp outlasts an answer that never comes. Asking for it also makes the connection, for which the
+    /// second call's age would otherwise wait.
+    pub async fn ask(&mut self) -> Result<LocateResponse, Status> {
+        match self.call(true).await? {
+            // An earlier version has answered in full.
+            answer if answer.from_position > 0 => Ok(answer),
+            _ => self.call(false).await,
+        }
+    }
+
+    async fn call(&mut self, wants_only_stamp: bool) -> Result<LocateResponse, Status> {
+        let age_us = self.began_at.elapsed().as_micros() as u64;
+        let request = LocateRequest { wants_only_stamp, age_us, ..self.request.clone() };
+        let answer = within(silence::WAIT_MIN, self.client.locate(request)).await?;
+        self.request.stamp = answer.stamp.clone();
+        Ok(answer)
     }
 }

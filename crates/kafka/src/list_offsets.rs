@@ -1,12 +1,11 @@
 //! ListOffsets: where the stream begins and ends, and where it was at some time.
 
-use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::list_offsets_response::{ListOffsetsPartitionResponse, ListOffsetsTopicResponse};
 use kafka_protocol::messages::{ListOffsetsRequest, ListOffsetsResponse};
-use scree_api::{Channel, Start, describe, locate};
+use scree_api::{Channel, Start, locate};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -23,9 +22,9 @@ const NONE: i64 = -1;
 /// The request has no limit of its own. After this one, the client is told to ask again. Java hangs up after 30 s.
 const WAIT_MAX: Duration = Duration::from_secs(20);
 
-/// A search by time, which goes on while its client is told to ask again.
+/// A search for an end or a time. It goes on while its client is told to ask again, so the answer is to the first question.
 pub struct Search {
-    unix_ms: i64,
+    timestamp: i64,
     asked_at: Instant,
     task: JoinSet<Result<(i64, i64), Refusal>>,
 }
@@ -44,9 +43,9 @@ impl Connection {
                 let answer = ListOffsetsPartitionResponse::default().with_partition_index(asked.partition_index);
                 let found = match (self.check_readable(&topic.name, asked.partition_index), asked.timestamp) {
                     (Err(refusal), _) => Err(refusal),
-                    (_, EARLIEST) => self.find_end(End::Earliest, client, deadline).await,
-                    (_, LATEST) => self.find_end(End::Latest, client, deadline).await,
-                    (_, unix_ms @ 0..) => self.find_time(unix_ms, search, deadline).await,
+                    (_, EARLIEST) => self.find_end(End::Earliest, client, search, deadline).await,
+                    (_, LATEST) => self.find_end(End::Latest, client, search, deadline).await,
+                    (_, unix_ms @ 0..) => self.find(unix_ms, search, deadline).await,
                     _ => Err(ResponseError::UnsupportedVersion.into()),
                 };
                 answers.partitions.push(match found {
@@ -59,50 +58,52 @@ impl Connection {
         response
     }
 
-    async fn find_end(&self, end: End, client: &str, deadline: Instant) -> Result<(i64, i64), Refusal> {
+    async fn find_end(
+        &self,
+        end: End,
+        client: &str,
+        search: &mut Option<Search>,
+        deadline: Instant,
+    ) -> Result<(i64, i64), Refusal> {
         let _question = self.note_question(client);
-        let offset = match self.front_end.host.extent().filter(|extent| extent.end.is_some()) {
+        let offset = match (end, self.front_end.host.extent().filter(|extent| extent.end.is_some())) {
             // That needs no sender, so what has arrived can be read while the mesh is down.
-            Some(extent) if end == End::Earliest => extent.start,
-            _ => {
-                let kept = timeout_at(deadline, kept_offsets(&self.api)).await.map_err(|_| not_yet())??;
-                if end == End::Earliest { kept.start } else { kept.end }
-            }
+            (End::Earliest, Some(extent)) => extent.start,
+            (End::Earliest, None) => self.find(EARLIEST, search, deadline).await?.0 as u64,
+            (End::Latest, _) => self.find(LATEST, search, deadline).await?.0 as u64,
         };
         self.note_told(client, end, offset).await?;
         Ok((offset as i64, NONE))
     }
 
-    /// Also gives the record's time.
-    async fn find_time(
-        &self,
-        unix_ms: i64,
-        kept: &mut Option<Search>,
-        deadline: Instant,
-    ) -> Result<(i64, i64), Refusal> {
-        let earlier = kept.take().filter(|it| it.unix_ms == unix_ms && it.asked_at.elapsed() < RETRY_WAIT_MAX);
-        let start = || JoinSet::from_iter([search(self.api.clone(), unix_ms)]);
+    /// Also gives the record's time, if it is a time that is asked for.
+    async fn find(&self, timestamp: i64, kept: &mut Option<Search>, deadline: Instant) -> Result<(i64, i64), Refusal> {
+        let earlier = kept.take().filter(|it| it.timestamp == timestamp && it.asked_at.elapsed() < RETRY_WAIT_MAX);
+        let start = || JoinSet::from_iter([search(self.api.clone(), timestamp)]);
         let mut task = earlier.map_or_else(start, |it| it.task);
         match timeout_at(deadline, task.join_next()).await {
             Ok(Some(Ok(found))) => found,
             _ => {
-                *kept = Some(Search { unix_ms, asked_at: Instant::now(), task }).filter(|it| !it.task.is_empty());
+                *kept = Some(Search { timestamp, asked_at: Instant::now(), task }).filter(|it| !it.task.is_empty());
                 Err(not_yet())
             }
         }
     }
 }
 
-async fn kept_offsets(api: &Channel) -> Result<Range<u64>, Refusal> {
-    let described = describe(api.clone()).await.map_err(|status| unreadable(status.message()))?;
-    Ok(described.first_position - 1..described.end_position)
-}
-
-async fn search(api: Channel, unix_ms: i64) -> Result<(i64, i64), Refusal> {
-    let start = Start::Time(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms as u64));
+async fn search(api: Channel, timestamp: i64) -> Result<(i64, i64), Refusal> {
+    let start = match timestamp {
+        EARLIEST => Start::Oldest,
+        LATEST => Start::Now,
+        unix_ms => Start::Time(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms as u64)),
+    };
     let found = locate(api, start).await.map_err(|status| unreadable(status.message()))?;
-    let accepted = found.accepted_unix_us;
-    Ok(accepted.map_or((NONE, NONE), |unix_us| (found.from_position as i64 - 1, (unix_us / 1000) as i64)))
+    let offset = found.from_position as i64 - 1;
+    Ok(match (start, found.accepted_unix_us) {
+        (Start::Time(_), Some(unix_us)) => (offset, (unix_us / 1000) as i64),
+        (Start::Time(_), None) => (NONE, NONE),
+        _ => (offset, NONE),
+    })
 }
 
 /// At LEADER_NOT_AVAILABLE, librdkafka asks again but hands its program the first answer's -1, which means "the end".

@@ -28,6 +28,8 @@ pub struct Horizon {
     /// It also has all that any reader can have seen before. Only then, and [`Horizon::since`] a question, does
     /// it say where the stream ends.
     pub caught_up: bool,
+    /// No more was saved before this receiver heard the sender.
+    pub saved_before: u64,
     /// Positions that were synced, and that damage among them has cut off from the log's end.
     pub cut_off: Option<Span>,
     /// The named readers that are refused.

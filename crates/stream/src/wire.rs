@@ -153,6 +153,11 @@ impl Extent {
         matches!(self.far_anchor, FarAnchor::HasForgotten | FarAnchor::FollowsRollbacks(_))
     }
 
+    /// A new sender may not know what was saved, but a sound anchor at the receiver has seen it all.
+    pub fn saved_by_anchor(self, is_receiver_lone: bool) -> Option<u64> {
+        (!self.has_far_forgotten() && (!self.is_far_old || is_receiver_lone)).then_some(self.output.position)
+    }
+
     /// Readers are held until the receiver has this, unless it takes them to make room. An old folder catches up in full.
     pub fn due(self) -> u64 {
         if self.is_far_old { self.head } else { self.saved_max }

@@ -18,7 +18,7 @@ use tonic::{Request, Response, Status};
 use super::{advise, attributes, caller, in_stream, in_words_of, keep_alive, rights, wants_keepalives};
 use crate::hosted::Hosted;
 use crate::receiving::liveness::Heartbeat;
-use crate::receiving::locate::{Location, Start, locate};
+use crate::receiving::locate::{self, Beginning, Location, Start, kept_positions};
 use crate::receiving::read::{self, Event};
 use crate::receiving::readers::Confirmation;
 
@@ -84,27 +84,34 @@ impl receiver_server::Receiver for Api {
     async fn describe(&self, request: Request<DescribeRequest>) -> Result<Response<DescribeResponse>, Status> {
         let (rights, DescribeRequest { stream }) = (rights(&request, &request.get_ref().stream), request.into_inner());
         let (first_position, end_position) =
-            self.0.receiving(&stream)?.kept_positions(&rights).await.map_err(in_words_of(&stream))?.into_inner();
+            kept_positions(self.0.receiving(&stream)?, &rights).await.map_err(in_words_of(&stream))?.into_inner();
         Ok(Response::new(DescribeResponse { first_position, end_position, stream }))
     }
 
     async fn locate(&self, request: Request<LocateRequest>) -> Result<Response<LocateResponse>, Status> {
-        let LocateRequest { unix_us, ref reader, allow_behind, ref stream, .. } = *request.get_ref();
+        let LocateRequest { unix_us, ref reader, allow_behind, age_us, ref stamp, ref stream, .. } = *request.get_ref();
+        let stamp = (!stamp.is_empty()).then(|| borsh::from_slice(stamp)).transpose();
+        let stamp = stamp.map_err(|_| Status::invalid_argument("the stamp is not a response's"))?;
+        let beginning = Beginning::ago(Duration::from_micros(age_us), stamp);
         let start = match request.get_ref().start() {
             v1::locate_request::Start::Oldest => Start::Oldest,
             v1::locate_request::Start::Now => Start::Now,
             v1::locate_request::Start::Time => Start::Time { unix_us },
             v1::locate_request::Start::Unspecified => return Err(Status::invalid_argument("`start` is not set")),
         };
-        let Location { position, after, accepted_unix_us, is_held_back } =
-            locate(self.0.receiving(stream)?, &rights(&request, stream), start, reader, allow_behind)
-                .await
-                .map_err(in_words_of(stream))?;
+        let (service, rights, reader) = (self.0.receiving(stream)?, rights(&request, stream), reader.clone());
+        let located = match request.get_ref().wants_only_stamp {
+            true => locate::stamp(service, &rights, beginning).await,
+            false => locate::locate(service, &rights, locate::Request { start, reader, allow_behind, beginning }).await,
+        };
+        let Location { position, after, accepted_unix_us, is_held_back, stamp } =
+            located.map_err(in_words_of(stream))?;
         Ok(Response::new(LocateResponse {
             from_position: position,
             after: after.map(|Seen { position, digest }| v1::Mark { position, digest: digest.0.to_vec().into() }),
             accepted_unix_us,
             is_held_back,
+            stamp: stamp.as_ref().map(scree_base::encode).unwrap_or_default().into(),
             stream: stream.clone(),
         }))
     }

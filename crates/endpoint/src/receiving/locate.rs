@@ -1,12 +1,16 @@
 //! Where a read begins that is to begin with the oldest message, now, or at a time.
+//!
+//! Each start is as of the moment at which the reader began. Whatever was sent since is to be read, or the reader refused.
 
-use std::time::Duration;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant, SystemTime};
 
 use scree_log::Span;
-use scree_stream::{Horizon, ReadError, Seen};
+use scree_stream::{ConfirmError, Horizon, ReadError, Seen};
 use tokio::sync::watch;
 
-use super::readers::{Call, Service};
+use super::ends::{Past, Stamp};
+use super::readers::{Call, Service, recall};
 use crate::access::{Right, Rights};
 use crate::call_error::{CallError, Cause};
 use crate::leadership::stepped_down;
@@ -15,12 +19,30 @@ use crate::leadership::stepped_down;
 const STEP_BYTES: usize = 256 << 10;
 /// At positions that have yet to be backfilled, without any change of the horizon.
 const HOLE_WAIT_MAX: Duration = Duration::from_secs(10);
+const UNKNOWN_END: &str = "the receiver was away or catching up when this reader began, and cannot tell which messages \
+    have come since; begin at a time or a position, or start the reader again to pass over all that is there";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Start {
     Oldest,
     Now,
     Time { unix_us: u64 },
+}
+
+pub struct Request {
+    pub start: Start,
+    /// May be empty.
+    pub reader: String,
+    pub allow_behind: bool,
+    pub beginning: Beginning,
+}
+
+/// When the reader began.
+#[derive(Clone, Copy)]
+pub struct Beginning {
+    at: Option<Instant>,
+    unix_us: u64,
+    stamp: Option<Stamp>,
 }
 
 #[derive(Default)]
@@ -30,19 +52,114 @@ pub struct Location {
     /// Of the message that a search by time has found. One of an old format has no time, and counts as of 1970.
     pub accepted_unix_us: Option<u64>,
     pub is_held_back: bool,
+    pub stamp: Option<Stamp>,
 }
 
-/// `reader` may be empty.
-pub async fn locate(
-    service: &Service,
-    rights: &Rights,
-    start: Start,
-    reader: &str,
-    allow_behind: bool,
-) -> Result<Location, CallError> {
+impl Beginning {
+    pub fn ago(age: Duration, stamp: Option<Stamp>) -> Beginning {
+        let unix_us = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(age).as_micros() as u64;
+        Beginning { at: Instant::now().checked_sub(age), unix_us, stamp }
+    }
+
+    fn past(self, call: &Call) -> Result<Past, CallError> {
+        call.service.driver.inspect(|it, _| {
+            it.leadership.machine(call.term.number)?;
+            Ok(it.ends.as_ref().ok_or(ConfirmError::CatchingUp)?.at(self.at, self.stamp))
+        })
+    }
+
+    /// The last position that was saved by then. `None` if messages that were sent since could be before that.
+    async fn end(self, call: &Call, horizon: &Horizon) -> Result<Option<u64>, CallError> {
+        let past = self.past(call)?;
+        let (end, store) = (past.end.min(horizon.through), call.service.store.clone());
+        if past.lowest_end() < end || past.end < horizon.saved_before {
+            return Ok(None);
+        }
+        // An earlier term may have gone on while the reader could not reach it. Only the sender's clock tells of that.
+        let accepted = move || store.accepted_unix_us(end).flatten();
+        let is_later = past.is_before_term && end > 0 && call.off_thread(accepted).await? > Some(self.unix_us);
+        Ok((!is_later).then_some(end))
+    }
+}
+
+/// It needs no sender.
+pub async fn stamp(service: &Service, rights: &Rights, beginning: Beginning) -> Result<Location, CallError> {
     rights.require(Right::Read)?;
-    let confirmed = if reader.is_empty() { None } else { Some(service.poll(rights, false, reader).await?.1) };
+    Ok(Location { stamp: Some(beginning.past(&Call::begin(service).await?)?.stamp), ..Location::default() })
+}
+
+/// As they were at this call, or else later. It waits until the sender has shown that the stream went no further.
+pub async fn kept_positions(service: &Service, rights: &Rights) -> Result<RangeInclusive<u64>, CallError> {
+    rights.require(Right::Read)?;
+    let (beginning, call) = (Beginning::ago(Duration::ZERO, None), Call::begin(service).await?);
+    let (horizon, _) = settle(&call, Start::Now, false).await?;
+    let end = beginning.end(&call, &horizon).await?.unwrap_or(horizon.through);
+    Ok(horizon.first_kept().min(end + 1)..=end)
+}
+
+pub async fn locate(service: &Service, rights: &Rights, request: Request) -> Result<Location, CallError> {
+    let Request { start, reader, allow_behind, beginning } = request;
+    rights.require(Right::Read)?;
     let call = Call::begin(service).await?;
+    let confirmed = if reader.is_empty() { None } else { Some(confirmed(&call, rights, &reader, allow_behind).await?) };
+    let (horizon, horizons) = settle(&call, start, allow_behind).await?;
+    let found = match start {
+        Start::Oldest => Some((horizon.first_kept(), None)),
+        Start::Now => None,
+        Start::Time { unix_us } => {
+            search(&call, &horizon, horizons, unix_us, allow_behind).await?.or(Some((horizon.through + 1, None)))
+        }
+    };
+    let past = beginning.past(&call)?;
+    let (position, accepted_unix_us) = match found {
+        Some(found) => found,
+        None => match beginning.end(&call, &horizon).await? {
+            Some(end) => (end + 1, None),
+            // Whichever the end was, the name's confirmation holds the reader back.
+            None if confirmed.is_some_and(|it| it <= past.lowest_end()) => (horizon.through + 1, None),
+            None => return Err(Cause::Refused.with(UNKNOWN_END)),
+        },
+    };
+    let mut location = match confirmed.map(|confirmed| confirmed + 1) {
+        Some(next) if position > next => Location { position: next, is_held_back: true, ..Location::default() },
+        _ => Location { position, accepted_unix_us, ..Location::default() },
+    };
+    let (first_kept, first_new) = (horizon.first_kept(), past.lowest_end() + 1);
+    if first_kept > first_new && !location.is_held_back {
+        return Err(Cause::OutOfRange.with(format!(
+            "position {first_new} may have come since this reader began, and is no longer kept; the stream can be \
+             read from {first_kept}"
+        )));
+    }
+    if location.position > first_kept {
+        let last = location.position - 1;
+        let mut reader = service.store.reader(last, allow_behind);
+        location.after = call.off_thread(move || reader.mark(&horizon, last)).await??;
+    }
+    Ok(Location { stamp: Some(past.stamp), ..location })
+}
+
+/// What the receiver alone has of it could be too low, or from before a rollback.
+async fn confirmed(call: &Call, rights: &Rights, reader: &str, allow_behind: bool) -> Result<u64, CallError> {
+    if allow_behind {
+        rights.require(Right::Confirm(reader))?;
+        let recalled = call.once_past(&[ConfirmError::CatchingUp], |receiver| recall(receiver, reader)).await?;
+        if recalled == Err(ConfirmError::CatchingUp) {
+            return Err(Cause::Refused.with(
+                "how far this reader has confirmed is not known until the receiver has heard the sender; give it a \
+                 position or a mark to begin at, or leave its name out",
+            ));
+        }
+    }
+    Ok(call.service.poll(rights, false, reader).await?.1)
+}
+
+/// Waits until the receiver knows enough for that start.
+async fn settle(
+    call: &Call,
+    start: Start,
+    allow_behind: bool,
+) -> Result<(Horizon, watch::Receiver<Horizon>), CallError> {
     let (mut horizons, question) = call.subscribe()?;
     let is_settled = |it: &Horizon| match start {
         _ if allow_behind || it.check_running().is_err() => true,
@@ -53,25 +170,7 @@ pub async fn locate(
     if !allow_behind {
         horizon.check_running()?;
     }
-    let found = match start {
-        Start::Oldest => Some((horizon.first_kept(), None)),
-        Start::Now => None,
-        Start::Time { unix_us } => search(&call, &horizon, horizons, unix_us, allow_behind).await?,
-    };
-    let (position, accepted_unix_us) = found.unwrap_or((horizon.through + 1, None));
-    Ok(match confirmed {
-        Some(confirmed) if position > confirmed + 1 => {
-            Location { position: confirmed + 1, is_held_back: true, ..Location::default() }
-        }
-        // A mark would vouch that the name's confirmations are of this history.
-        Some(_) => Location { position, accepted_unix_us, ..Location::default() },
-        None if position <= horizon.first_kept() => Location { position, accepted_unix_us, ..Location::default() },
-        None => {
-            let mut reader = service.store.reader(position - 1, allow_behind);
-            let after = call.off_thread(move || reader.mark(&horizon, position - 1)).await??;
-            Location { position, after, accepted_unix_us, is_held_back: false }
-        }
-    })
+    Ok((horizon, horizons))
 }
 
 /// The first message within `kept` that was accepted at that time or later, with its time. Lost ones are passed over if

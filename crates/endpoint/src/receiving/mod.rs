@@ -1,5 +1,6 @@
 //! The receiver's machine, with the readers that wait on it.
 
+pub mod ends;
 pub mod farewell;
 mod history;
 mod leases;
@@ -13,16 +14,18 @@ use scree_base::Instant;
 use scree_stream::{Endpoint, Horizon, Receiver, Revision, Settings};
 use tokio::sync::watch;
 
+use self::ends::Ends;
 use self::leases::Leases;
 use self::liveness::Liveness;
 use crate::driver::{Driven, Role};
 use crate::leadership::Leadership;
 
-/// The horizon, the leases and the liveness begin anew with each term.
+/// The horizon, the ends, the leases and the liveness begin anew with each term.
 pub struct Receiving {
     pub leadership: Leadership<Receiver>,
     /// Once the term has had a reader.
     pub horizon: Option<watch::Sender<Horizon>>,
+    pub ends: Option<Ends>,
     /// Changes when a confirmation or a holder has been synced, and with the term.
     pub reader_syncs: watch::Sender<Option<(u64, u64)>>,
     pub leases: Leases,
@@ -38,6 +41,7 @@ impl Role for Receiving {
         Receiving {
             leadership,
             horizon: None,
+            ends: None,
             reader_syncs: watch::Sender::default(),
             kept_revision: None,
             on_revision: Box::new(|| ()),
@@ -79,7 +83,11 @@ impl Driven for Receiving {
             (self.on_revision)();
         }
         if self.leadership.publish() {
-            (self.horizon, self.leases, self.liveness) = Default::default();
+            (self.horizon, self.ends, self.leases, self.liveness) = Default::default();
+        }
+        if let Some(end) = self.leadership.seated.leader().map(Receiver::known_end) {
+            let now = std::time::Instant::now;
+            self.ends.get_or_insert_with(|| Ends::new(now(), rand::random(), end)).note(now, end);
         }
         let syncs = self.leadership.seated.term().zip(self.leadership.seated.leader().map(Receiver::reader_syncs));
         self.reader_syncs.send_if_modified(|published| std::mem::replace(published, syncs) != syncs);

@@ -1,7 +1,6 @@
 //! What the receiver does for its clients: the short calls, and what those share with a read.
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -113,11 +112,7 @@ impl Service {
         let call = Call::begin(self).await?;
         let heartbeat = if wants_heartbeat { Some(call.heartbeat().await?) } else { None };
         if !reader.is_empty() {
-            let known = |receiver: &mut Receiver| match receiver.confirmations().contains_key(reader) {
-                true => receiver.recalled_confirmation(reader).ok_or(ConfirmError::CatchingUp),
-                false => Err(ConfirmError::UnknownReader(reader.to_owned())),
-            };
-            let confirmed = call.drive(known)??;
+            let confirmed = call.drive(|receiver| recall(receiver, reader))??;
             call.await_sync(|receiver| receiver.synced_confirmation(reader) >= confirmed).await?;
         }
         call.with_leases(|leases, receiver| {
@@ -157,16 +152,6 @@ impl Service {
             return Err(Cause::Unavailable.with(words.trim_end_matches(['.', ' '])));
         }
         Ok(notice)
-    }
-
-    /// Waits until the sender has shown that the stream went no further when this was called.
-    pub async fn kept_positions(&self, rights: &Rights) -> Result<RangeInclusive<u64>, CallError> {
-        rights.require(Right::Read)?;
-        let (mut horizons, question) = Call::begin(self).await?.subscribe()?;
-        let is_settled = |it: &Horizon| it.caught_up && it.has_answered(question) || it.check_running().is_err();
-        let horizon = horizons.wait_for(is_settled).await.map_err(|_| stepped_down())?;
-        horizon.check_running()?;
-        Ok(horizon.first_kept()..=horizon.through)
     }
 }
 
@@ -271,6 +256,14 @@ impl Call {
             Ok(_) => error.into(),
             Err(deposed) => deposed,
         }
+    }
+}
+
+/// How far that reader has confirmed.
+pub fn recall(receiver: &Receiver, reader: &str) -> Result<u64, ConfirmError> {
+    match receiver.confirmations().contains_key(reader) {
+        true => receiver.recalled_confirmation(reader).ok_or(ConfirmError::CatchingUp),
+        false => Err(ConfirmError::UnknownReader(reader.to_owned())),
     }
 }
 

@@ -95,7 +95,7 @@ impl Receiver {
                 self.join_generation_if_whole();
                 if extent.is_far_old {
                     // The folder may catch up before this session is anchored, and the next will not find it old.
-                    self.target = self.target.and(Some(Target::of(extent)));
+                    self.target = self.target.and(Some(Target::of(extent, self.tenure.is_none())));
                     if extent.has_far_forgotten() || !self.has_anchored_refusals {
                         self.backfiller.yield_refusals(standing.holdings.refusals_version);
                     }
@@ -144,8 +144,9 @@ impl Receiver {
         self.anchoring.state.follow_leave(extent.reused);
         self.anchoring.state.confirm();
         self.anchoring.state.note_senders_demand(extent.requires_bookmarks);
-        let Target { due, head, .. } = self.target.filter(|_| !extent.is_far_old).unwrap_or(Target::of(extent));
-        self.target = Some(Target { due: due.min(extent.head), head: head.min(extent.head), last: extent });
+        let first = self.target.filter(|_| !extent.is_far_old).unwrap_or(Target::of(extent, self.tenure.is_none()));
+        let [due, head, saved] = [first.due, first.head, first.saved].map(|position| position.min(extent.head));
+        self.target = Some(Target { due, head, saved, last: extent });
     }
 
     pub(super) fn join_generation_if_whole(&mut self) {
