@@ -1,6 +1,7 @@
 """A group that has committed nothing goes on where it began, or is refused. It never chooses again, and skips."""
 
 import socket
+import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,9 +9,10 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
+import scree
 from confluent_kafka import OFFSET_END, KafkaError, TopicPartition
-from conftest import PATIENCE_S, eventually
-from kafka_site import KAFKA, TOPIC, Site, sized, text
+from conftest import PATIENCE_S, eventually, issue, run_scree
+from kafka_site import KAFKA, TOPIC, Bare, Site, batch, sized, text
 from test_kafka_clients import await_leader
 from test_kafka_protocol import EARLIEST, LATEST, PASSING, REFUSED, fill, settled
 
@@ -191,6 +193,31 @@ def test_nor_one_whose_id_is_also_that_of_another_groups_member(site):
     assert [member.committed("scada"), other.committed("scada-watch")] == [(0, -1)] * 2
     begin(site, LATEST, client)
     assert next_start(site, member) == REFUSED
+
+
+def test_a_client_that_may_not_confirm_has_no_say_in_a_groups_start(stack: ExitStack, folder: Path) -> None:
+    run_scree("access", "init", "--dir", folder)
+    tls = issue(folder, "endpoint", "--host", "127.0.0.1")
+    files = f'certificate = "{tls.certificate}"\nkey = "{tls.key}"\nclient_ca = "{tls.ca}"'
+    site = Site(stack, folder, settings=f"[endpoint.tls]\n{files}")
+    own, viewer = (
+        issue(folder, "own", "--submit", "*", "--read", "--confirm", "scada"),
+        issue(folder, "viewer", "--read"),
+    )
+
+    def connect(node: str, tls: scree.Tls) -> Bare:
+        context, plain = ssl.create_default_context(cafile=tls.ca), site.bare(node)
+        context.load_cert_chain(tls.certificate, tls.key)
+        return Bare(stack.enter_context(context.wrap_socket(plain.connection, server_hostname="127.0.0.1")), NAMED)
+
+    sender, member = connect("sender", own), connect("receiver", own)
+    assert sender.produce(batch(sender.new_id(), 0, [b"old"] * 5)) == (0, 0)
+    assert settled(member.committed, "scada") == (0, -1)
+    member.offer_join("scada")
+    assert [member.sync("scada"), member.committed("scada"), member.offset_at(LATEST)] == [0, (0, -1), (0, 5)]
+    assert member.fetch(5, wait_ms=1)[0] == 0
+    assert connect("receiver", viewer).fetch(0)[2]
+    assert member.committed("scada") == (0, 5)
 
 
 def test_a_group_is_refused_if_readers_like_its_own_began_at_both_ends(site):

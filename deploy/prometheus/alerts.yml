@@ -75,7 +75,7 @@ groups:
         expr: scree_refused_readers > 0
         labels: {severity: page}
         annotations:
-          summary: "A reader claimed a message that the stream lacks. It has a bug, or both disks were rolled back."
+          summary: "A reader is refused, and gets no messages. The receiver's status says why, and what to do."
 
       - alert: ScreeReaderLags
         expr: scree_reader_lag_seconds > 30

@@ -21,7 +21,8 @@ pub struct Record {
     pub confirmed: u64,
     /// The first token of the lease's last holder, or a fence that is nobody's.
     pub holder: Option<FencingToken>,
-    /// The first and last position that earlier holders may have been given, and not have carried out.
+    /// The first and last position that earlier holders may have been given, and not have carried out. After a
+    /// rollback it has no end, and begins with the first that may have gone to another message.
     pub fenced: Option<(u64, u64)>,
     /// Confirmations up to here may have been answered, and then lost with the receiver's whole site.
     pub forgotten_through: u64,
@@ -29,7 +30,26 @@ pub struct Record {
     pub is_rolled_back: bool,
 }
 
+const NO_END: u64 = u64::MAX;
+
 impl Record {
+    /// The first position that a rollback has reached, until the name has begun before it or confirmed it.
+    pub fn first_undone(&self) -> Option<u64> {
+        self.fenced.filter(|&(first, last)| last == NO_END && self.confirmed < first).map(|(first, _)| first)
+    }
+
+    /// Those that holders have had.
+    pub fn contested(&self) -> Option<(u64, u64)> {
+        self.fenced.filter(|&(_, last)| last != NO_END)
+    }
+
+    /// Format 6 did not note how far a rollback had reached.
+    pub fn reset(&mut self) {
+        if std::mem::take(&mut self.is_rolled_back) {
+            self.fenced.get_or_insert((self.confirmed + 1, NO_END));
+        }
+    }
+
     /// No reader had seen more than `head`. Whoever has a token below `fence` may have been displaced.
     pub fn note_forgotten(&mut self, head: u64, fence: FencingToken) {
         (self.forgotten_through, self.holder) = (head, Some(fence));
@@ -177,7 +197,8 @@ impl Progress {
         for record in self.latest.names.values_mut() {
             let confirmed = record.confirmed.min(first.saturating_sub(1));
             let forgotten_through = record.confirmed.max(record.forgotten_through).min(head);
-            *record = Record { confirmed, holder: Some(fence), fenced: None, forgotten_through, is_rolled_back: true };
+            let fenced = Some((record.first_undone().map_or(first, |earlier| earlier.min(first)), NO_END));
+            *record = Record { confirmed, holder: Some(fence), fenced, forgotten_through, is_rolled_back: true };
         }
     }
 

@@ -28,10 +28,12 @@ pub struct Report {
     pub saved_through: u64,
     /// Every named reader has confirmed this position. Absent if there are none.
     pub confirmed_through: Option<u64>,
-    /// How many named readers are refused until an operator resets them.
+    /// How many named readers are refused until an operator steps in.
     pub refused_readers: u32,
-    /// Which, and why.
+    /// Those that have claimed a message that the stream lacks. Both ends know them.
     pub refusals: BTreeMap<String, Overreach>,
+    /// At the receiver: each of its `readers` that is refused, for whatever reason.
+    pub setbacks: BTreeMap<String, Setback>,
     /// Names that are remembered, and those of them that can never be forgotten.
     pub producers: usize,
     pub permanent_producers: usize,
@@ -68,6 +70,13 @@ pub struct Report {
     /// A sender demands bookmarks, or a receiver demands marks at positions that were rolled back.
     pub refuses_plain_clients: bool,
     pub refilled_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Setback {
+    pub reason: String,
+    /// The last that the reader's store may count as done, if that is the trouble.
+    pub position: Option<u64>,
 }
 
 impl Report {

@@ -136,11 +136,12 @@ pub struct Overreach {
     pub head: u64,
 }
 
+/// It leaves out `head`, which would pass for the position to go back to.
 impl fmt::Display for Overreach {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Overreach { position, head } = self;
         match position > head {
-            true => write!(f, "claimed position {position}, beyond the end, which was {head}"),
+            true => write!(f, "claimed position {position}, which was beyond the end"),
             false => write!(f, "has had a message at position {position} that the stream does not have"),
         }
     }

@@ -72,7 +72,8 @@ impl Service {
         let call = Call::begin(self).await?;
         let token = token.as_deref().map(FencingToken::parse);
         let check_lease = |leases: &mut Leases, receiver: &mut Receiver| match token {
-            None if is_done_earlier || position == 0 => Ok(()),
+            None if is_done_earlier => Ok(receiver.check_done(&reader, position)?),
+            None if position == 0 => Ok(()),
             None => leases.check_untaken(Instant::now(), &reader),
             Some(Some(token)) if receiver.is_holder(&reader, token)? => {
                 if !is_done_earlier {
@@ -87,7 +88,10 @@ impl Service {
             Some(None) => Err(fenced()),
         };
         if let Some(seen) = after {
-            call.with_leases(check_lease)??;
+            // The claim of a reader from another history is to be judged all the same.
+            if token.is_some() || !is_done_earlier {
+                call.with_leases(check_lease)??;
+            }
             call.check_confirm(&reader, position, seen).await?;
         }
         // Under one lock, or a standby could take over in between and be given what this confirms.
@@ -120,7 +124,7 @@ impl Service {
         })
     }
 
-    /// Gives what the operator must know about confirmations that may be lost, if anything.
+    /// Gives what the operator must know about a rollback, and about confirmations that may be lost.
     pub async fn reset_reader(&self, rights: &Rights, reader: &str) -> Result<String, CallError> {
         rights.require(Right::Admin)?;
         let passing = [ConfirmError::Unsynced, ConfirmError::CatchingUp];
@@ -134,7 +138,7 @@ impl Service {
         }
         call.await_sync(|receiver| receiver.is_reset_synced(reader)).await?;
         tracing::info!(client = rights.to_string(), reader, "an operator has reset a reader");
-        let notice = match (call.drive(|receiver| receiver.forgotten_confirmations(reader))?, repeated) {
+        let forgotten = match (call.drive(|receiver| receiver.forgotten_confirmations(reader))?, repeated) {
             (Some(Span { first, last }), _) => format!(
                 "Positions {first} to {last} may have been confirmed already, so an exclusive reader that would get \
                  them stays refused. Run `scree confirm` with what is done, and reset again to have the rest delivered."
@@ -144,6 +148,7 @@ impl Service {
             }
             (None, None) => String::new(),
         };
+        let notice = format!("{} {forgotten}", call.way_back(reader).await?).trim().to_owned();
         if is_unshared {
             let words = format!(
                 "the reset is in effect, but the sender has yet to take it; until then, the refusal would come back \
@@ -245,6 +250,17 @@ impl Call {
         }
     }
 
+    /// Empty unless a rollback bounds the name's next start.
+    async fn way_back(&self, name: &str) -> Result<String, CallError> {
+        let bound = |it: &mut Receiver| it.is_set_back(name).then(|| (it.safe_position(name), it.horizon()));
+        let Some((position, horizon)) = self.drive(bound)? else { return Ok(String::new()) };
+        let store = self.service.store.clone();
+        let place = self.off_thread(move || name_place(&store, &horizon, position)).await?;
+        Ok(format!(
+            "After the rollback it must not begin beyond {place}, so set its store back to there if it is further."
+        ))
+    }
+
     /// A named reader from another history stays refused, whatever it says next.
     pub async fn turn_away(&self, name: &str, error: ReadError) -> CallError {
         if matches!(error, ReadError::NeedsMark(_)) {
@@ -256,6 +272,14 @@ impl Call {
             Ok(_) => error.into(),
             Err(deposed) => deposed,
         }
+    }
+}
+
+/// In words, with the mark as `scree read --after` takes it, unless that is pruned. It blocks.
+pub fn name_place(store: &Store, horizon: &Horizon, position: u64) -> String {
+    match (position > 0).then(|| store.reader(position, true).mark(horizon, position)) {
+        Some(Ok(Some(seen))) => format!("position {position} (mark {position}:{})", hex::encode(seen.digest.0)),
+        _ => format!("position {position}"),
     }
 }
 
@@ -305,6 +329,7 @@ impl From<ConfirmError> for CallError {
             | ConfirmError::Stopped(_)
             | ConfirmError::NeedsMark(_)
             | ConfirmError::RolledBack
+            | ConfirmError::Undone { .. }
             | ConfirmError::Forgotten { .. }
             | ConfirmError::MayBeFenced { .. } => Cause::Refused,
         };

@@ -1,4 +1,4 @@
-//! What the status says of readers that lag, and of producers that are shut out.
+//! What the status says of readers that lag or are refused, and of producers that are shut out.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,12 +6,13 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use scree_log::Spans;
-use scree_stream::{Report, State, Store};
+use scree_stream::{Overreach, Report, Setback, State, Store};
 
 use super::findings::{Finding, critical, warning};
 use super::{SAMPLE_GAP, Watch};
 use crate::driver::Role;
 use crate::lag::{Accepted, ReaderLag};
+use crate::receiving::readers::name_place;
 
 /// Such a client ends with an error, and may not come again. This outlasts the gap between two checks of a monitor.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(300);
@@ -24,6 +25,7 @@ impl<R: Role> Watch<R> {
     pub async fn follow_readers(self: Arc<Self>, store: Store) {
         loop {
             let (report, confirmations) = (self.driver.report(), self.driver.inspect(|role, _| role.confirmations()));
+            self.name_places(&report, &store).await;
             let wanted: Vec<_> = {
                 let arrivals = &mut self.samples().arrivals;
                 let may_leap = matches!(report.state, State::CatchingUp | State::Following);
@@ -46,6 +48,15 @@ impl<R: Role> Watch<R> {
             self.samples().arrivals.accepted = times;
             tokio::time::sleep(if is_settled { SAMPLE_GAP } else { UNKNOWN_LAG_GAP }).await;
         }
+    }
+
+    async fn name_places(&self, report: &Report, store: &Store) {
+        let (positions, store) = (Vec::from_iter(report.setbacks.values().filter_map(|it| it.position)), store.clone());
+        let horizon = (!positions.is_empty()).then(|| self.driver.inspect(|role, _| role.horizon())).flatten();
+        let Some(horizon) = horizon else { return self.samples().places.clear() };
+        let name = move || positions.into_iter().map(|it| (it, name_place(&store, &horizon, it))).collect();
+        let places = tokio::task::spawn_blocking(name).await.unwrap_or_default();
+        self.samples().places = places;
     }
 
     /// The demand alone is no finding, since it may have to stand for good, and Scree's own clients meet it.
@@ -85,6 +96,23 @@ impl<R: Role> Watch<R> {
         let (confirmations, samples) = (self.driver.inspect(|role, _| role.confirmations()), self.samples());
         confirmations.into_iter().map(|it| samples.arrivals.lag(Instant::now(), report.saved_through, it)).collect()
     }
+}
+
+pub fn refused(report: &Report, places: &BTreeMap<u64, String>) -> Option<Finding> {
+    let known = report.setbacks.iter().map(|(name, Setback { reason, position })| {
+        let place = position.map(|it| places.get(&it).cloned().unwrap_or_else(|| format!("position {it}")));
+        let way_back = place.map(|place| format!(" It is to go back to {place}, if it is further."));
+        format!("Reader {name:?} is refused: {reason}.{}", way_back.unwrap_or_default())
+    });
+    let others = report.refusals.iter().filter(|(name, _)| !report.setbacks.contains_key(*name));
+    let others = others.map(|(name, overreach): (_, &Overreach)| {
+        format!(
+            "Reader {name:?} {overreach}. Either it has a bug, or both disks were rolled back. It is refused until \
+             `scree reset-reader`, and the receiver's status says where it is to go back to."
+        )
+    });
+    let words = known.chain(others).join(" ");
+    (!words.is_empty()).then(|| warning("reader_refused", words))
 }
 
 pub fn lagging(readers: &[ReaderLag], lag_s_max: u64) -> Option<Finding> {

@@ -5,7 +5,7 @@ use scree_base::NodeId;
 use scree_mesh::Survey;
 use scree_mesh::mode::Layer;
 use scree_node::expiry::Expiry;
-use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
+use scree_stream::{PRODUCERS_MAX, Reason, Report, State};
 
 use super::group::Group;
 use super::spares::DisjointPaths;
@@ -55,6 +55,7 @@ pub struct Facts<'a> {
     pub has_fast_router: bool,
     pub closed_intake: Option<Finding>,
     pub given_up: Option<Finding>,
+    pub refused_readers: Option<Finding>,
     pub refused_plain_client: Option<Finding>,
     pub refused_kafka_client: Option<Finding>,
     pub lagging_readers: Option<Finding>,
@@ -92,7 +93,7 @@ impl Facts<'_> {
     pub fn findings(&self) -> Vec<Finding> {
         if self.report.state == State::Stopped {
             let words = format!("The stream has stopped, and needs an operator: {}.", self.detail());
-            return [Some(critical("stopped", words)), self.loss(), self.set_aside(), self.refused_reader()]
+            return [Some(critical("stopped", words)), self.loss(), self.set_aside(), self.refused_readers.clone()]
                 .into_iter()
                 .flatten()
                 .collect();
@@ -111,7 +112,7 @@ impl Facts<'_> {
             self.unreadable(),
             self.unproven(),
             self.set_aside(),
-            self.refused_reader(),
+            self.refused_readers.clone(),
             self.given_up.clone(),
             self.refused_plain_client.clone(),
             self.refused_kafka_client.clone(),
@@ -314,13 +315,6 @@ impl Facts<'_> {
         Some(warning("set_aside", words))
     }
 
-    fn refused_reader(&self) -> Option<Finding> {
-        let describe = |(name, overreach): (&String, &Overreach)| format!("Reader {name:?} {overreach}.");
-        let claims = Some(self.report.refusals.iter().map(describe).join(" ")).filter(|claims| !claims.is_empty())?;
-        let advice = "Either it has a bug, or both disks were rolled back. It is refused until `scree reset-reader`.";
-        Some(warning("reader_refused", format!("{claims} {advice}")))
-    }
-
     /// A mesh that is cut has its own finding.
     fn fallback(&self) -> Option<Finding> {
         let Survey { layer, silence_s, .. } = *self.survey.filter(|_| self.has_fast_router)?;
@@ -401,6 +395,7 @@ mod tests {
             has_fast_router: true,
             closed_intake: None,
             given_up: None,
+            refused_readers: None,
             refused_plain_client: None,
             refused_kafka_client: None,
             lagging_readers: None,

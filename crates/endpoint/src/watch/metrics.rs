@@ -100,7 +100,7 @@ impl Families {
         self.each("reader_lag_seconds", "How long the first of those has waited.", "reader", ages);
         self.one(
             "refused_readers",
-            "Named readers that claimed a message that the stream lacks.",
+            "Named readers that are refused until an operator steps in.",
             report.refused_readers.into(),
         );
         self.one("missing_messages", "Saved, and damaged or absent on this disk.", report.missing.positions() as f64);

@@ -121,6 +121,8 @@ struct Samples {
     profiles: Profiles,
     /// What the report last named as given up, and since when.
     given_up: Option<(scree_log::Spans, Instant)>,
+    /// The positions that refused readers are to go back to, in words.
+    places: std::collections::BTreeMap<u64, String>,
     /// Since the start.
     waits: Waits,
 }
@@ -159,6 +161,7 @@ impl<R: Role> Watch<R> {
             arrivals: Arrivals::default(),
             profiles: Profiles::default(),
             given_up: None,
+            places: Default::default(),
             waits: Waits::default(),
         });
         let noted = papers.clone();
@@ -252,6 +255,7 @@ impl<R: Role> Watch<R> {
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
             closed_intake: intake_closed.then(clients::closed_intake),
+            refused_readers: clients::refused(&report, &samples.places),
             refused_plain_client,
             refused_kafka_client: self.refused_kafka_client(),
             given_up,

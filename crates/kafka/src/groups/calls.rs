@@ -21,16 +21,17 @@ use tokio::time::timeout;
 use tonic::Code;
 
 use super::choosers::End;
+use super::client::Client;
 use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
 use super::table::Commit;
 use super::ticket::Overdue;
-use crate::Refusal;
 use crate::connection::Connection;
 use crate::cursor::unreadable;
 use crate::limits::{METADATA_BYTES_MAX, NAME_BYTES_MAX, REQUEST_BYTES_MAX, RETRY_WAIT_MAX, TABLE_BYTES_MAX};
 use crate::metadata::no_groups_here;
 use crate::refusal::{CROWDED, error_code};
+use crate::{Caller, Refusal};
 
 /// A confirmation that fails is made again with the next heartbeat.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -159,8 +160,8 @@ impl Connection {
     }
 
     /// The client counts as asking for an end until the result is dropped.
-    pub fn note_question(&self, client: &str) -> Option<Arc<()>> {
-        let question = Arc::new(());
+    pub fn note_question(&self, client: &str) -> Option<Arc<Arc<dyn Caller>>> {
+        let question = Arc::new(self.caller.clone());
         self.front_end.coordinator()?.watch(|it| it.questions.push((client.to_owned(), Arc::downgrade(&question))));
         Some(question)
     }
@@ -168,6 +169,7 @@ impl Connection {
     /// Precedes the answer that `offset` is that end of the stream.
     pub async fn note_told(&self, client: &str, end: End, offset: u64) -> Result<(), Refusal> {
         let Some(coordinator) = self.front_end.coordinator() else { return Ok(()) };
+        let client = Client { id: client, may_confirm: &|group| self.caller.may_confirm(group) };
         coordinator.watch(|state| state.unread.handle_reader(client));
         if coordinator.with_choosers(|choosers| choosers.handle_answer(client, end, offset)).await {
             let stored = coordinator.change(|state| Ok(state.table.choosers.handle_answer(client, end, offset))).await;
@@ -177,11 +179,12 @@ impl Connection {
     }
 
     /// Precedes the first records from `offset`.
-    pub async fn note_first_fetch(&self, client: &str, offset: u64) -> Result<(), Refusal> {
+    pub async fn note_first_fetch(&self, id: &str, offset: u64) -> Result<(), Refusal> {
         let Some(coordinator) = self.front_end.coordinator() else { return Ok(()) };
+        let client = Client { id, may_confirm: &|group| self.caller.may_confirm(group) };
         if !coordinator.with_choosers(|choosers| choosers.admit_reader(client, offset)).await {
             return Err(unreadable(format!(
-                "a group without a commit has chosen its start again under the `client.id` {client:?}, and would skip \
+                "a group without a commit has chosen its start again under the `client.id` {id:?}, and would skip \
                  what has come meanwhile; see `scree offsets`"
             )));
         }
@@ -376,7 +379,8 @@ impl Connection {
 
 fn may_be_asking(state: &mut State, name: &str, client: &str) -> bool {
     let has_no_start = state.table.offset(name, &state.present()) == Ok(None);
-    let is_asking = state.questions.iter().any(|(asker, question)| asker == client && question.strong_count() > 0);
+    let mut own = state.questions.iter().filter(|(asker, _)| asker == client);
+    let is_asking = own.any(|(_, question)| question.upgrade().is_some_and(|caller| caller.may_confirm(name)));
     has_no_start && state.with_group(name, |group, now| group.is_settling(now))
         || !state.table.commits.contains_key(name) && is_asking
 }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use crc_fast::crc32_iscsi;
 
+use super::client::Client;
 use crate::limits::CHOOSERS_PER_GROUP_MAX;
 
 /// For so long a consumer is watched although its group has no members.
@@ -76,7 +77,7 @@ impl Choosers {
     }
 
     /// Says whether that has to be stored before the answer.
-    pub fn handle_answer(&mut self, client: &str, end: End, offset: u64) -> bool {
+    pub fn handle_answer(&mut self, client: Client, end: End, offset: u64) -> bool {
         let has_moved = |it: &Chooser| offset > if end == End::Earliest { it.offered.start } else { it.offered.end };
         self.of(client).filter(|it| it.chooses_again && has_moved(it)).fold(false, |_, chooser| {
             let (low, high) = chooser.moved[end as usize].get_or_insert((offset, offset));
@@ -86,7 +87,7 @@ impl Choosers {
     }
 
     /// Says whether it may begin there. It may not if a second choice would pass over what the first one had ahead.
-    pub fn admit_reader(&mut self, client: &str, offset: u64) -> bool {
+    pub fn admit_reader(&mut self, client: Client, offset: u64) -> bool {
         self.of(client).fold(true, |may_begin, chooser| {
             chooser.is_yet_to_begin = false;
             may_begin && !chooser.moved.iter().flatten().any(|&(low, high)| (low..=high).contains(&offset))
@@ -111,15 +112,20 @@ impl Choosers {
         self.0.is_empty()
     }
 
-    fn of(&mut self, client: &str) -> impl Iterator<Item = &mut Chooser> {
-        let client = crc32_iscsi(client.as_bytes());
-        self.0.values_mut().flatten().filter(move |it| it.client == client)
+    fn of(&mut self, client: Client) -> impl Iterator<Item = &mut Chooser> {
+        let id = crc32_iscsi(client.id.as_bytes());
+        let own = self.0.iter_mut().filter(move |(group, _)| (client.may_confirm)(group));
+        own.flat_map(|(_, choosers)| choosers).filter(move |it| it.client == id)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn client(id: &str) -> Client<'_> {
+        Client { id, may_confirm: &|_| true }
+    }
 
     #[test]
     fn only_a_second_choice_of_an_end_that_has_moved_is_refused_however_late_it_comes() {
@@ -134,8 +140,8 @@ mod tests {
             let (mut choosers, now) = (Choosers::default(), Instant::now());
             choosers.handle_no_offset(now, ("own", "g"), 2..9, has_chosen).unwrap();
             assert!(!choosers.retain(now + 100 * OUTSIDER_WATCH, |_| true, |_| true));
-            assert_eq!(choosers.handle_answer(asker, end, offset), !may_begin);
-            assert_eq!(choosers.admit_reader(asker, offset), may_begin);
+            assert_eq!(choosers.handle_answer(client(asker), end, offset), !may_begin);
+            assert_eq!(choosers.admit_reader(client(asker), offset), may_begin);
         }
     }
 
@@ -144,6 +150,6 @@ mod tests {
         let (mut choosers, now) = (Choosers::default(), Instant::now());
         choosers.handle_no_offset(now, ("own", "g"), 2..9, true).unwrap();
         assert!((0..1000).all(|id| choosers.handle_no_offset(now, (&id.to_string(), "g"), 2..9, false).is_some()));
-        assert!(choosers.handle_answer("own", End::Latest, 10));
+        assert!(choosers.handle_answer(client("own"), End::Latest, 10));
     }
 }

@@ -18,6 +18,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::choosers::Choosers;
+use super::client::Client;
 use super::membership::Group;
 use super::starts::{UNKNOWN_END, is_naming};
 use super::table::{Commit, Table};
@@ -27,7 +28,7 @@ use crate::connection::retry_for;
 use crate::limits::{NAME_BYTES_MAX, NEWCOMERS_MAX};
 use crate::replica::{Replica, STORAGE_RETRY_GAP, TICK, Version, Versioned, encode};
 use crate::shelf::Shelf;
-use crate::{Extent, Host, Refusal};
+use crate::{Caller, Extent, Host, Refusal};
 
 const FILE: &str = "kafka-groups";
 /// For a new leader to hear from the others, or for a change to be synced. Then the client looks for the coordinator.
@@ -62,7 +63,7 @@ pub enum Order {
 
 pub(super) struct State {
     replica: Replica,
-    /// Somebody has begun to read, who may be a member that seeks, and so asks for no offset.
+    /// Somebody has begun to read while this member did not serve, who may be a member that seeks, and so asks for no offset.
     has_new_reader: bool,
     /// The groups whose members have asked for one.
     askers: BTreeSet<String>,
@@ -71,7 +72,7 @@ pub(super) struct State {
     pub table: Table,
     groups: BTreeMap<String, Group>,
     /// Questions for an end, by `client.id`. Each lives until it is answered.
-    pub questions: Vec<(String, Weak<()>)>,
+    pub questions: Vec<(String, Weak<Arc<dyn Caller>>)>,
     pub unread: Unread,
     pub extent: Option<Extent>,
     revisions: Option<Revisions>,
@@ -186,12 +187,12 @@ impl Coordinator {
     }
 
     /// Returns once all is synced that a new reader at `offset` shows of where groups begin. It needs no sender.
-    pub(super) async fn note_reader(&self, client: &str, offset: u64) -> Result<(), Refusal> {
+    pub(super) async fn note_reader(&self, client: Client<'_>, offset: u64) -> Result<(), Refusal> {
         let (has_offered, is_named) = {
             let mut state = self.lock();
-            state.has_new_reader = true;
+            state.has_new_reader |= state.term.is_none();
             state.unread.handle_reader(client);
-            (state.offer_to_seekers(), state.names_newcomer(client))
+            (state.offer_to_seekers(client.may_confirm), state.names_newcomer(client))
         };
         if !has_offered && !is_named {
             return Ok(());
@@ -344,9 +345,9 @@ impl State {
     }
 
     /// While this member does not serve, it goes by the table that it has.
-    fn names_newcomer(&self, client: &str) -> bool {
+    fn names_newcomer(&self, client: Client) -> bool {
         let names = |table: &Table| !table.newcomers_named_by(client).is_empty();
-        is_naming(client)
+        is_naming(client.id)
             && if self.term.is_some() {
                 names(&self.table)
             } else {
@@ -354,7 +355,7 @@ impl State {
             }
     }
 
-    fn note_start(&mut self, client: &str, offset: u64) {
+    fn note_start(&mut self, client: Client, offset: u64) {
         let (present, table) = (self.present(), &mut self.table);
         let is_shared = table.groups_of(client).count() > 1;
         for group in table.newcomers_named_by(client) {
@@ -366,13 +367,13 @@ impl State {
     }
 
     /// Stores the ends for each group that a new reader may belong to. Says whether there was any.
-    fn offer_to_seekers(&mut self) -> bool {
-        if self.term.is_none() || !std::mem::take(&mut self.has_new_reader) {
+    fn offer_to_seekers(&mut self, may_belong: impl Fn(&str) -> bool) -> bool {
+        if self.term.is_none() {
             return false;
         }
         let (present, table) = (self.present(), &mut self.table);
         let seekers = table.rosters.keys().filter(|&it| table.needs_offer(it) && !self.askers.contains(it));
-        let seekers = Vec::from_iter(seekers.cloned());
+        let seekers = Vec::from_iter(seekers.filter(|it| may_belong(it)).cloned());
         seekers.iter().for_each(|group| table.starts.offer(group, present.clone()));
         !seekers.is_empty()
     }
@@ -471,7 +472,7 @@ impl State {
         self.questions.retain(|(_, question)| question.strong_count() > 0);
         self.askers.retain(|group| self.term.is_none() || self.groups.contains_key(group));
         self.unread.retain(|group| self.groups.contains_key(group));
-        if self.offer_to_seekers() {
+        if self.term.is_some() && std::mem::take(&mut self.has_new_reader) && self.offer_to_seekers(|_| true) {
             self.raise_revision();
             self.replica.propose(encode(&self.table));
         }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod choosers;
+mod client;
 mod coordinator;
 mod membership;
 mod starts;

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_stream::Revision;
 
 use super::choosers::Choosers;
+use super::client::Client;
 use super::starts::{Starts, names};
 use crate::Extent;
 
@@ -91,14 +92,15 @@ impl Table {
     }
 
     /// The groups without a commit that this `client.id` names, among those in which a member has it.
-    pub fn newcomers_named_by(&self, client: &str) -> Vec<String> {
-        let is_new = |group: &&String| names(client, group) && !self.commits.contains_key(*group);
+    pub fn newcomers_named_by(&self, client: Client) -> Vec<String> {
+        let is_new = |group: &&String| names(client.id, group) && !self.commits.contains_key(*group);
         self.groups_of(client).filter(is_new).cloned().collect()
     }
 
-    pub fn groups_of(&self, client: &str) -> impl Iterator<Item = &String> {
-        let is_own = move |member: &Profile| member.id.rsplit_once('-').is_some_and(|(id, _)| id == client);
-        self.rosters.iter().filter(move |(_, roster)| roster.members.iter().any(is_own)).map(|(group, _)| group)
+    pub fn groups_of(&self, client: Client) -> impl Iterator<Item = &String> {
+        let is_own = move |member: &Profile| member.id.rsplit_once('-').is_some_and(|(id, _)| id == client.id);
+        let groups = self.rosters.iter().filter(move |(_, roster)| roster.members.iter().any(is_own));
+        groups.map(|(group, _)| group).filter(move |group| (client.may_confirm)(group))
     }
 
     pub fn knows(&self, group: &str) -> bool {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::client::Client;
 use crate::limits::MEMBERS_MAX;
 
 /// The ids of all members that each has had.
@@ -20,8 +21,8 @@ impl Unread {
         }
     }
 
-    pub fn handle_reader(&mut self, client_id: &str) {
-        self.0.retain(|_, ids| !ids.contains(client_id));
+    pub fn handle_reader(&mut self, client: Client) {
+        self.0.retain(|group, ids| !(ids.contains(client.id) && (client.may_confirm)(group)));
     }
 
     pub fn contains(&self, group: &str) -> bool {

@@ -193,6 +193,7 @@ fn lose_holder_and_disks(mesh: &mut Mesh, receivers: &[&'static str]) {
         // A group has no anchor, so later confirmations may have gone with its disks.
         mesh.fail("read --json --as scada --exclusive", "", "positions 2 to 4 may have been confirmed");
         let [leader, ..] = mesh.await_whole(RECEIVERS);
+        assert_eq!(mesh.status(leader)["refused_readers"], 1);
         mesh.succeed(&format!("reset-reader scada --at {}", mesh.api(leader)), "");
     }
     let standby = Gateway::start(mesh, "--as scada --exclusive");

@@ -55,8 +55,7 @@ impl Plant {
         self.0.await_ok(&["sender"]);
     }
 
-    /// Returns the first position that the status calls rolled back.
-    fn roll_back(&mut self, name: &str) -> usize {
+    fn restore(&mut self, name: &str) {
         self.restart(|mesh, end| {
             fs::remove_dir_all(mesh.path(end).join("data")).unwrap();
             mesh.copy_folder(&mesh.path(end).join(name), &mesh.path(end).join("data"));
@@ -67,6 +66,11 @@ impl Plant {
         self.0.succeed(&format!("reinstate --overrule --stop {stop} --config sender/config.toml"), "");
         self.0.start("sender");
         wait_until("the rollback", || ENDS.iter().all(|end| self.0.status(end)["state"] == "running"));
+    }
+
+    /// Returns the first position that the status calls rolled back.
+    fn roll_back(&mut self, name: &str) -> usize {
+        self.restore(name);
         let spans = self.0.status("sender")["rolled_back"].as_array().unwrap().clone();
         let first = spans.last().unwrap()["first"].as_u64().unwrap() as usize;
         let kept = self.store()[..first - 1].iter().map(|line| format!("{line}\n")).join("");
@@ -106,4 +110,53 @@ fn nor_after_a_second_rollback_to_a_backup_from_before_the_first() {
     plant.carry_out("thursday", 15);
     plant.roll_back("second");
     plant.carry_out("friday", 2);
+}
+
+fn await_refusal(mesh: &Mesh, words: &str) {
+    wait_until(words, || {
+        let status = mesh.status("receiver");
+        status["refused_readers"] == 1 && status["findings"].to_string().contains(words)
+    });
+}
+
+#[test]
+fn the_status_and_the_reset_name_the_way_back_and_no_reader_begins_beyond_it() {
+    for options in ["--exclusive --exec sh gateway", ""] {
+        let mut plant = Plant::new();
+        plant.carry_out("tuesday", 10);
+        plant.restore("first");
+        let (mesh, old_mark) = (&plant.0, plant.mark());
+        mesh.succeed("send", "a\nb\nc\n");
+        let read =
+            |mark: &str| format!("read --at {} --as scada --marks --after {mark} {options}", mesh.api("receiver"));
+        mesh.fail(&read(&old_mark), "", "scree reset-reader");
+        let marks =
+            mesh.succeed("read --marks", "").lines().map(|it| it.split('\t').next().unwrap().to_owned()).collect_vec();
+        let place = format!("position 3 (mark {})", marks[2]);
+        await_refusal(mesh, &place);
+        assert!(mesh.succeed("reset-reader scada", "").contains(&place));
+        mesh.fail(&read(&marks[5]), "", "set it back to position 3");
+        await_refusal(mesh, "would pass over new messages");
+        let printed = mesh.succeed(&read(&marks[2]), "");
+        assert_eq!(printed.lines().count() + plant.store().len(), 13 + 3);
+        wait_until("the end of the refusal", || mesh.status("receiver")["refused_readers"] == 0);
+        mesh.succeed(&read(&marks[5]), "");
+    }
+}
+
+#[test]
+fn a_gateway_without_a_mark_shows_as_refused_also_after_a_restart() {
+    let mut plant = Plant::new();
+    plant.carry_out("tuesday", 10);
+    plant.restore("first");
+    plant.0.fail(
+        &format!("read --at {} --as scada --marks --exclusive --exec sh gateway", plant.0.api("receiver")),
+        "",
+        "rolled back",
+    );
+    for _ in 0..2 {
+        await_refusal(&plant.0, "go back to position 3 (mark 3:");
+        plant.0.kill("receiver");
+        plant.0.start("receiver");
+    }
 }

@@ -75,7 +75,7 @@ impl Receiver {
 
     /// Whether the holder has taken over after that position, which is then done, whoever was given it.
     pub fn has_begun_after(&self, reader: &str, position: u64) -> bool {
-        self.progress.latest(reader).fenced.is_some_and(|(first, _)| position < first)
+        self.progress.latest(reader).contested().is_some_and(|(first, _)| position < first)
     }
 
     /// Whether it is known how far the name has confirmed, and that no later token can be lower.
@@ -92,11 +92,14 @@ impl Receiver {
         }
         let done = applicant.done_through.map_or(received, |done| done.min(received));
         let may_be_fenced =
-            record.fenced.is_some_and(|(first, last)| (first.max(confirmed + 1)..=last).contains(&done));
+            record.contested().is_some_and(|(first, last)| (first.max(confirmed + 1)..=last).contains(&done));
         let is_vouched_for = applicant.done_through.is_some()
             || applicant.given_under.is_some_and(|token| self.is_holder(reader, token) == Ok(true));
         match confirmed.max(done) {
             _ if record.is_rolled_back => Err(ConfirmError::RolledBack),
+            start if let Some(first) = record.first_undone().filter(|&it| it <= start) => {
+                Err(ConfirmError::Undone { first })
+            }
             start if start < record.forgotten_through => {
                 Err(ConfirmError::Forgotten { first: start + 1, last: record.forgotten_through })
             }
@@ -110,7 +113,7 @@ impl Receiver {
         let Some(confirmed) = self.recalled_confirmation(reader).filter(|_| self.may_appoint(reader)) else {
             return Ok(None);
         };
-        let from_position = self.start_for(reader, applicant, confirmed)?;
+        let from_position = self.note_turned_away(reader, self.start_for(reader, applicant, confirmed))?;
         let keeps_place = self.keeps_place(reader, applicant);
         let token = match applicant.token.filter(|_| keeps_place) {
             // The libraries take another generation for a sign that the receiver may have been restored.
@@ -122,13 +125,14 @@ impl Receiver {
             None => self.new_holders_token(),
         };
         if !keeps_place {
+            self.readers.turned_away.remove(reader);
             let given = self.bounds().end.unwrap_or_default();
             self.progress.change(reader, |record| {
                 // All before a new holder's start is done, whoever was given it.
                 record.fenced = record.holder.replace(token).map(|_| (from_position, given));
             });
         }
-        let contested_through = self.progress.latest(reader).fenced.map_or(0, |(_, last)| last);
+        let contested_through = self.progress.latest(reader).contested().map_or(0, |(_, last)| last);
         Ok(Some(Appointment { token, from_position, confirmed, contested_through }))
     }
 

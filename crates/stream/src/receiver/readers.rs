@@ -37,9 +37,15 @@ pub enum ConfirmError {
     Stopped(crate::Stop),
     #[error(
         "the stream was rolled back, so this name's consumers may have carried out messages that are gone; set their \
-         store back, and run `scree reset-reader`"
+         store back to the position that the receiver's status names, and run `scree reset-reader`"
     )]
     RolledBack,
+    #[error(
+        "the stream was rolled back, and this reader would pass over new messages from position {first} on; set it back \
+         to position {}, or `scree confirm` those that it has truly carried out",
+        first - 1
+    )]
+    Undone { first: u64 },
     #[error(
         "the receiver's site was lost or restored, so positions {first} to {last} may have been confirmed already; \
          `scree confirm` what is done, or run `scree reset-reader` to have them delivered again"
@@ -68,6 +74,8 @@ pub struct Readers {
     pub has_recalled: bool,
     /// The records are final, since the sender is being given them for the next receiver.
     pub is_leaving: bool,
+    /// Why each name's last reader was not served, since its last reset or new holder.
+    pub turned_away: BTreeMap<String, ConfirmError>,
 }
 
 /// How far the stream goes.

@@ -483,10 +483,17 @@ fn start_after(world: &mut World, done: u64) -> Result<u64, ConfirmError> {
 
 /// A standby begins after all that the rollback has kept, or is told which of that may be confirmed.
 #[track_caller]
-fn check_that_a_standby_repeats_nothing(world: &mut World, unconfirmed: u64) {
+fn check_that_a_standby_repeats_nothing(world: &mut World, unconfirmed: u64, is_in_doubt: bool) {
     let last = world.senders.report().unwrap().saved_through;
     let refusal = ConfirmError::Forgotten { first: last + 1 - unconfirmed, last };
     assert_eq!(start_after(world, 0), if unconfirmed == 0 { Ok(last + 1) } else { Err(refusal) });
+    // Where the rollback may have brought back other messages, a gateway's word takes an operator's confirmation.
+    let first = machine::<Receiver>(world).safe_position(READER) + 1;
+    if is_in_doubt {
+        assert_eq!((start_after(world, last), first), (Err(ConfirmError::Undone { first }), last + 1 - unconfirmed));
+        let mark = Seen { position: last, digest: ShortDigest([0; 16]) };
+        machine::<Receiver>(world).handle_confirm_after(READER, last, Some(mark)).unwrap();
+    }
     assert_eq!(start_after(world, last), Ok(last + 1));
 }
 
@@ -495,7 +502,7 @@ fn a_standby_repeats_nothing_after_a_second_rollback() {
     let (world, _) = &mut stopped_by_a_restore();
     overrule(world);
     let unconfirmed = repeats_after_a_rollback(world, true);
-    check_that_a_standby_repeats_nothing(world, unconfirmed);
+    check_that_a_standby_repeats_nothing(world, unconfirmed, true);
 }
 
 #[test]

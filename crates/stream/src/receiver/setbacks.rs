@@ -1,0 +1,76 @@
+//! Which named readers are turned away, and where they are to go back to.
+//!
+//! After a rollback, a reader can be given the mark of a message that it has never had. So a name does not begin beyond
+//! the rollback until it has begun before it, or somebody has confirmed beyond it on purpose.
+
+use std::collections::BTreeMap;
+
+use super::Receiver;
+use super::readers::ConfirmError;
+use crate::report::Setback;
+
+impl Receiver {
+    /// The last position that the name can have dealt with in this history, as far as the receiver can vouch.
+    pub fn safe_position(&self, reader: &str) -> u64 {
+        let record = self.progress.latest(reader);
+        record.first_undone().map_or(record.confirmed, |first| first - 1)
+    }
+
+    /// Whether the name must not begin beyond that.
+    pub fn is_set_back(&self, reader: &str) -> bool {
+        self.progress.latest(reader).first_undone().is_some()
+    }
+
+    /// A program's own store says that it has carried out all up to `position`.
+    pub fn check_done(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
+        let checked = self.progress.latest(reader).first_undone().filter(|&first| position >= first);
+        self.note_turned_away(reader, checked.map_or(Ok(()), |first| Err(ConfirmError::Undone { first })))
+    }
+
+    /// A read without a lease begins after `position`. Unless it was refused and reset, its mark is its own.
+    pub fn begin_shared_read(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
+        if self.is_set_back(reader) && !self.progress.latest(reader).is_rolled_back {
+            self.check_done(reader, position)?;
+            self.progress.change(reader, |record| record.fenced = None);
+        }
+        Ok(())
+    }
+
+    /// Keeps the reason for the status.
+    pub(super) fn note_turned_away<T>(
+        &mut self,
+        reader: &str,
+        outcome: Result<T, ConfirmError>,
+    ) -> Result<T, ConfirmError> {
+        outcome.inspect_err(|error| _ = self.readers.turned_away.insert(reader.to_owned(), error.clone()))
+    }
+
+    pub(super) fn setbacks(&self) -> BTreeMap<String, Setback> {
+        let setback = |name: &String| {
+            let reason = self.standing_refusal(name)?;
+            let must_go_back = !matches!(reason, ConfirmError::Forgotten { .. } | ConfirmError::MayBeFenced { .. });
+            let position = (must_go_back && self.progress.is_judged).then(|| self.safe_position(name));
+            Some((name.clone(), Setback { reason: reason.to_string(), position }))
+        };
+        self.confirmations().keys().filter_map(setback).collect()
+    }
+
+    /// A refused gateway may have exited, and the receiver may have restarted since. So a name that has had one counts
+    /// as refused for as long as the next would be.
+    fn standing_refusal(&self, reader: &str) -> Option<ConfirmError> {
+        if let Some(&overreach) = self.backfiller.synced_refusal(reader) {
+            return Some(ConfirmError::Refused(overreach));
+        }
+        let (record, last) = (self.progress.latest(reader), self.readers.turned_away.get(reader));
+        let awaits_gateway = record.holder.is_some_and(|it| it.count == 0)
+            && self.backfiller.senders_confirmation_and_holder(reader).1.is_some();
+        (awaits_gateway || last.is_some()).then_some(())?;
+        match (last, self.forgotten_confirmations(reader)) {
+            _ if record.is_rolled_back => Some(ConfirmError::RolledBack),
+            (Some(ConfirmError::Undone { .. }), _) if self.is_set_back(reader) => last.cloned(),
+            (_, Some(span)) => Some(ConfirmError::Forgotten { first: span.first, last: span.last }),
+            (Some(&ConfirmError::MayBeFenced { confirmed }), _) if confirmed == record.confirmed => last.cloned(),
+            _ => None,
+        }
+    }
+}
