@@ -509,7 +509,7 @@ fn a_standby_repeats_nothing_after_a_second_rollback() {
 fn nor_what_was_confirmed_since_a_groups_backup() {
     let world = &mut running([3, 3]);
     let unconfirmed = repeats_after_a_rollback(world, false);
-    check_that_a_standby_repeats_nothing(world, unconfirmed);
+    check_that_a_standby_repeats_nothing(world, unconfirmed, false);
 }
 
 #[test]
@@ -596,7 +596,7 @@ fn a_restored_receiver_that_crashes_within_a_rollback_repeats_nothing() {
         assert_eq!(stop(world), None);
         machine::<Receiver>(world).reset_reader(READER).unwrap();
         let unconfirmed = kept - machine::<Receiver>(world).synced_confirmation(READER);
-        check_that_a_standby_repeats_nothing(world, unconfirmed);
+        check_that_a_standby_repeats_nothing(world, unconfirmed, false);
     }
 }
 
