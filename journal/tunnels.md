@@ -27,6 +27,31 @@ In the model in `window.rs`, that uses over 90% of lines from 0.24 to 960 Mbit/s
 
 One pool of 64 MiB bounds all windows. A connection may have an eighth of what is free, so the sixteenth stuck reader still finds a megabyte.
 
+## The budget
+
+The two sections above describe 0.6.0. Independent tests then lost bytes, reordered connections and reset whole lines with no fault at all, and the tunnel was rewritten as one task over all sockets.
+
+| Option for the shared line | Outcome |
+|---|---|
+| One window, steered by the credits' delay | Not built. Credits also measure the far program, so one stuck reader would slow everybody. |
+| One window, steered by the far tunnel's acknowledgements | Not built. Transfers in both directions would each take the other's queue for their own. |
+| **As much unsaved as was saved in the last two round trips and 200 ms** | It doubles each round trip, cannot overshoot, and decays in a pause, with no rule for any of those. The same meter sizes each connection's window. |
+
+Commands have half a budget of their own. A free pass for each connection's few hundred bytes would have been 160 KB for 256 of them, or 5 s on 250 kbit/s.
+A gap counts as an outage only from a quarter of the limit on. By reasoning, a lower threshold would add up a narrow line's ordinary repairs until a long transfer was reset.
+
+For a slewed far clock, a wide allowance for drift would have cost 3 s after 30 idle ones, or a handshake before each first connection. `CLOCK_MONOTONIC_RAW` with the suspended time added costs nothing.
+
+`test_seeded_stories` held on seeds 1000 to 1999, on a wide, a narrow and an interrupted line. Through one relay on three busy cores, without link-time optimisation and in turn:
+
+| | 2c3666fd | rewritten |
+|---|---|---|
+| A byte there and back, median in ms | 6.6, 13.2, 5.1 | 7.2, 6.6, 6.0 |
+| A new connection with one byte, in ms | 9.2, 17.1, 8.2 | 17.3, 10.9, 8.2 |
+| 400 MiB on one connection, MB/s | 103, 93, 112 | 61, 98, 111 |
+
+Those cores were too busy to show a difference. On 1 Mbit/s a command still waits up to 1.3 s, since the measured round trip includes the queue of the budget's floor.
+
 ## Restarts
 
 A tunnel reads from "now", and takes as its peer only a run whose greeting names its own run. So nothing from before its start can open a connection.

@@ -103,7 +103,7 @@ impl<'a> Exchange<'a> {
         self.admit_callers();
         self.take_turns(Share::Transfers);
         for id in std::mem::take(&mut self.written) {
-            self.with(id, |connection, link| Ok(connection.give_credit(link)));
+            self.with(id, Connection::give_credit);
         }
     }
 
@@ -117,7 +117,7 @@ impl<'a> Exchange<'a> {
         let ids = Vec::from_iter(self.connections.keys().copied());
         for &id in &ids {
             let is_queued = self.is_queued(id);
-            self.with(id, |connection, link| connection.look(link, is_queued));
+            self.try_with(id, |connection, link| connection.look(link, is_queued));
         }
         for id in ids {
             // The news goes first, since this round knows no order.
@@ -144,23 +144,28 @@ impl<'a> Exchange<'a> {
         if matches!(part, Part::Reset) {
             return self.remove(id).map_or((), |_| tracing::warn!("a connection is reset: the far side has reset it"));
         }
-        let unwritten = self.unwritten.clone();
-        self.with(id, |connection, link| {
-            let is_first_urgent = matches!(part, Part::Urgent(_));
-            let bytes = match part {
-                Part::Credit(credit) => return Ok(connection.handle_credit(credit)),
-                Part::Gone => return Ok(connection.handle_gone()),
-                Part::Closed => return Ok(connection.handle_closed()),
-                Part::End => Vec::new(),
-                Part::Bytes(bytes) | Part::Urgent(bytes) if !bytes.is_empty() => bytes,
-                _ => bail!("the far tunnel has broken the protocol"),
-            };
-            check_age(since.elapsed(), link.max_delay())?;
-            let memory = unwritten.try_acquire_many_owned((bytes.len() + PIECE_COST) as u32);
-            let _memory = memory.context("the far tunnel has overrun its windows")?;
-            connection.handle_piece(Piece { bytes, is_first_urgent, since, _memory })
-        });
+        match part {
+            Part::Credit(credit) => self.with(id, |connection, _| connection.handle_credit(credit)),
+            Part::Gone => self.with(id, |connection, _| connection.handle_gone()),
+            Part::Closed => self.with(id, |connection, _| connection.handle_closed()),
+            part => {
+                let piece = self.piece_of(part, since);
+                self.try_with(id, |connection, _| connection.handle_piece(piece?))
+            }
+        };
         self.attend(id);
+    }
+
+    fn piece_of(&self, part: Part, since: Time) -> Result<Piece> {
+        let is_first_urgent = matches!(part, Part::Urgent(_));
+        let bytes = match part {
+            Part::End => Vec::new(),
+            Part::Bytes(bytes) | Part::Urgent(bytes) if !bytes.is_empty() => bytes,
+            _ => bail!("the far tunnel has broken the protocol"),
+        };
+        check_age(since.elapsed(), self.link.max_delay())?;
+        let memory = self.unwritten.clone().try_acquire_many_owned((bytes.len() + PIECE_COST) as u32);
+        Ok(Piece { bytes, is_first_urgent, since, _memory: memory.context("the far tunnel has overrun its windows")? })
     }
 
     fn dial(&mut self, id: ConnectionId, since: Time) -> Result<()> {
@@ -174,7 +179,7 @@ impl<'a> Exchange<'a> {
 
     fn handle_answer(&mut self, id: ConnectionId, socket: Result<Socket>) {
         let socket = socket.and_then(|socket| Ok(self.poller.watch(&socket, id).map(|()| socket)?));
-        self.with(id, |connection, link| Ok(connection.handle_answer(socket?, link)));
+        self.try_with(id, |connection, link| socket.map(|socket| connection.handle_answer(socket, link)));
         self.attend(id);
     }
 
@@ -205,12 +210,12 @@ impl<'a> Exchange<'a> {
 
     /// Writes to the program, and sends or queues what it has written.
     fn attend(&mut self, id: ConnectionId) {
-        self.with(id, |connection, link| connection.write(link));
+        self.try_with(id, Connection::write);
         self.written.insert(id);
         if !self.is_queued(id) {
             self.read(id, None);
         }
-        self.with(id, |connection, link| Ok(connection.settle(link)));
+        self.with(id, Connection::settle);
     }
 
     fn take_turns(&mut self, share: Share) {
@@ -218,14 +223,14 @@ impl<'a> Exchange<'a> {
             && let Some(id) = self.queue(share).pop_front()
         {
             self.read(id, Some(share));
-            self.with(id, |connection, link| Ok(connection.settle(link)));
+            self.with(id, Connection::settle);
         }
     }
 
     /// Sends a piece if the connection has its turn, and more while nobody is ahead of it. Queues it for the rest.
     fn read(&mut self, id: ConnectionId, mut turn: Option<Share>) {
         let mut share = turn.unwrap_or(Share::Commands);
-        while let Some(waiting_bytes) = self.with(id, |connection, link| Ok(connection.offer(link))).flatten() {
+        while let Some(waiting_bytes) = self.with(id, Connection::offer).flatten() {
             if turn.take().is_none() {
                 share = if waiting_bytes > COMMAND_BYTES_MAX { Share::Transfers } else { share };
                 if !self.queue(share).is_empty() || !self.link.has_room(share) {
@@ -235,7 +240,7 @@ impl<'a> Exchange<'a> {
             }
             let transfers = self.queue(Share::Transfers).len() + 1;
             let bytes_max = self.link.turn_bytes(transfers).min(waiting_bytes);
-            self.with(id, |connection, link| connection.send(link, share, bytes_max));
+            self.try_with(id, |connection, link| connection.send(link, share, bytes_max));
         }
     }
 
@@ -247,8 +252,16 @@ impl<'a> Exchange<'a> {
         self.queues.iter().any(|queue| queue.contains(&id))
     }
 
+    fn with<T>(&mut self, id: ConnectionId, step: impl FnOnce(&mut Connection, &mut Link) -> T) -> Option<T> {
+        self.try_with(id, |connection, link| Ok(step(connection, link)))
+    }
+
     /// Resets the connection if the step fails, and forgets it once it is finished.
-    fn with<T>(&mut self, id: ConnectionId, step: impl FnOnce(&mut Connection, &mut Link) -> Result<T>) -> Option<T> {
+    fn try_with<T>(
+        &mut self,
+        id: ConnectionId,
+        step: impl FnOnce(&mut Connection, &mut Link) -> Result<T>,
+    ) -> Option<T> {
         let connection = self.connections.get_mut(&id)?;
         let outcome = step(connection, &mut self.link);
         if outcome.is_ok() && connection.is_finished() {
