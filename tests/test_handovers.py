@@ -12,15 +12,17 @@ from contextlib import suppress
 import grpc
 import pytest
 import scree
-from conftest import PATIENCE_S, PROGRAMS, await_noted_as_saved, eventually, run_scree, start
+from conftest import PATIENCE_S, await_noted_as_saved, eventually, run_scree, start
 from scree.scree_pb2 import ConfirmRequest, Mark, PollRequest, PollResponse, ReadRequest, ReadResponse
+from puppet import Puppet
 from test_connections import delay, line
 
 
 class PlainReader:
     """It never renews its lease."""
 
-    def __init__(self, stack, plant):
+    def __init__(self, stack, plant, patience_s=PATIENCE_S):
+        self._patience_s = patience_s
         channel = stack.enter_context(grpc.insecure_channel(plant.receiver_api))
         self._read = channel.unary_stream(
             "/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString
@@ -31,7 +33,7 @@ class PlainReader:
         return next(self.read(**fields))
 
     def read(self, **fields):
-        return self._read(ReadRequest(reader="scada", exclusive=True, **fields), PATIENCE_S, wait_for_ready=True)
+        return self._read(ReadRequest(reader="scada", exclusive=True, **fields), self._patience_s, wait_for_ready=True)
 
     def read_on(self, after, last):
         """Gives the mark at `last`. It asks as the library of 0.4.0 does after a crash."""
@@ -99,7 +101,7 @@ def test_a_standby_opens_the_connection_for_its_renewals_while_it_waits(plant, s
     next(stack.enter_context(gateway(plant)))
     directions, address = [], line(stack, plant.receiver_api, carry)
     if is_rust:
-        start(stack, [PROGRAMS / "scree", "read", "--at", address, "--as", "scada", "--exclusive", "--marks"])
+        Puppet(stack, address)
     else:
         standby = stack.enter_context(scree.Reader(address, name="scada", exclusive=True))
         threading.Thread(target=list, args=[standby], daemon=True).start()
@@ -115,8 +117,7 @@ def test_an_idle_holder_keeps_its_lease_however_often_its_calls_end(plant, stack
     send(plant, 1)
     sockets, address, turns = [], line(stack, plant.receiver_api, carry), []
     if is_rust:
-        command = [PROGRAMS / "scree", "read", "--at", address, "--as", "scada", "--exclusive", "--marks", "--follow"]
-        start(stack, command, stdout=subprocess.PIPE).stdout.readline()
+        Puppet(stack, address, "--follow").carry_out()
     else:
         next(holder := stack.enter_context(scree.Reader(address, name="scada", exclusive=True)))
         threading.Thread(target=list, args=[holder], daemon=True).start()
@@ -328,7 +329,8 @@ def test_a_displaced_gateway_that_gives_only_its_mark_skips_nothing(plant, stack
             plain.read_on(mark, 9)
 
 
-def test_a_standby_needs_nothing_that_was_confirmed_and_then_lost(plant, stack):
+def lose_messages(plant, stack, words, meanwhile):
+    """Sends a long message for each word, and those that are DECAY then rot at both ends."""
     ends = ["sender", "receiver"]
     for node in ends:
         kill(plant, node)
@@ -338,12 +340,9 @@ def test_a_standby_needs_nothing_that_was_confirmed_and_then_lost(plant, stack):
         plant.start(stack, node)
     await_listener(plant.sender_api)
     with scree.Producer(plant.sender_api, "desk") as producer:
-        for word in [b"DECAY"] * 4 + [b"sound"] * 8:
+        for word in words:
             producer.submit(word * 2000).position()
-    with gateway(plant) as holder:
-        next(holder)
-        old_mark = holder.mark
-        holder.confirm("scada", [next(holder).position for _ in range(10)][-1])
+    outcome = meanwhile()
 
     def sealed(node: str) -> bytes:
         return b"".join(file.read_bytes() for file in plant.path(node, "data").rglob("*.log"))
@@ -358,6 +357,18 @@ def test_a_standby_needs_nothing_that_was_confirmed_and_then_lost(plant, stack):
             file.unlink()
         plant.start(stack, node)
     await_listener(plant.receiver_api)
+    return outcome
+
+
+def test_a_standby_needs_nothing_that_was_confirmed_and_then_lost(plant, stack):
+    def confirm():
+        with gateway(plant) as holder:
+            next(holder)
+            old_mark = holder.mark
+            holder.confirm("scada", [next(holder).position for _ in range(10)][-1])
+        return old_mark
+
+    old_mark = lose_messages(plant, stack, [b"DECAY"] * 4 + [b"sound"] * 8, confirm)
     with scree.Reader(plant.receiver_api) as reader, pytest.raises(scree.Refused, match="DATA_LOSS"):
         next(reader)
     assert first_position(plant, after=old_mark) == 12
@@ -391,14 +402,13 @@ def test_a_holder_whose_reads_die_lets_the_standby_take_over(plant, stack, is_co
     address = censor(stack, plant.receiver_api, b"too large")
     send(plant, 1)
     if is_command:
-        read = [PROGRAMS / "scree", "read", "--at", address, "--as", "scada", "--exclusive", "--marks", "--follow"]
-        assert start(stack, read, stdout=subprocess.PIPE).stdout.readline()
+        Puppet(stack, address, "--follow").carry_out()
     else:
         next(holder := stack.enter_context(scree.Reader(address, name="scada", exclusive=True)))
         threading.Thread(target=list, args=[holder], daemon=True).start()
     with scree.Producer(plant.sender_api, "desk") as producer:
         producer.send(b"too large")
-    assert PlainReader(stack, plant).lease(from_position=1).from_position == 1
+    assert PlainReader(stack, plant).lease(from_position=1).from_position == 1 + is_command
 
 
 @pytest.mark.xfail(raises=grpc.RpcError, strict=True, reason="journal/bugs/earlier-gateways-stop-at-the-new-leases.md")

@@ -15,12 +15,13 @@ import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, PROGRAMS, PlainMesh, eventually, run_scree, start
+from puppet import Puppet
 from scree.scree_pb2 import PollRequest, PollResponse
 from test_handovers import PlainReader, first_position, kill, send
 
@@ -33,6 +34,19 @@ def command(plant, *options):
 
 def follow(stack, plant, *options):
     return start(stack, command(plant, "--follow", *options), stdout=subprocess.PIPE)
+
+
+def puppet(stack: ExitStack, plant: PlainMesh, *options: str, **process: Any) -> Puppet:
+    return Puppet(stack, plant.receiver_api, "--follow", *options, **process)
+
+
+def unconfirmed_marks(stack: ExitStack, plant: PlainMesh, count: int) -> list[str]:
+    """Their holder has exited."""
+    holder = puppet(stack, plant, "--batch", str(count))
+    marks = [holder.take().decode() for _ in range(count)]
+    holder.answers.close()
+    assert holder.read.wait(PATIENCE_S) == 1
+    return marks
 
 
 def standing(plant):
@@ -149,38 +163,31 @@ def test_a_socket_gets_lasting_lines_and_then_a_refusal(plant, stack):
 
 def test_a_line_is_taken_back_when_the_lease_is_in_doubt_and_comes_once_under_the_next(plant, stack):
     send(plant, 2)
-    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "bufsize": 0}
-    read = start(stack, command(plant, "--follow", *EXCLUSIVE), **pipes)
-    await_line(read.stdout)
+    holder = puppet(stack, plant, "--batch", "7", stderr=subprocess.PIPE, bufsize=0)
+    await_line(holder.lines)
     kill(plant, "receiver")
-    eventually(lambda: not select.select([read.stdout], [], [], 0)[0])
+    eventually(lambda: not select.select([holder.lines], [], [], 0)[0])
     plant.start(stack, "receiver")
     send(plant, 1)
     marks = []
     while len(marks) < 3:
-        if read.stdout in select.select([read.stdout, read.stderr], [], [])[0]:
-            marks.append(read.stdout.readline().decode().split()[0])
+        if holder.lines in select.select([holder.lines, holder.read.stderr], [], [])[0]:
+            marks.append(holder.take())
         # No sooner, or the confirmation would hide a lease that begins too early.
-        elif b"further lines wait" in read.stderr.readline():
-            assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", marks[-1]).returncode == 0
-    assert [mark[:2] for mark in marks] == ["1:", "2:", "3:"]
+        elif b"further lines wait" in holder.read.stderr.readline():
+            holder.answer(marks[-1])
+    assert [mark[:2] for mark in marks] == [b"1:", b"2:", b"3:"]
 
 
-def test_a_slow_gateway_has_no_backlog_in_its_pipe_to_carry_out_beside_its_standby(plant, stack):
+@pytest.mark.parametrize("long_lines", [0, 1])
+def test_a_slow_gateway_has_no_backlog_in_its_pipe_to_carry_out_beside_its_standby(plant, stack, long_lines):
+    send_long_lines(plant, long_lines)
     send(plant, 60)
-    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
+    holder = puppet(stack, plant)
     for _ in range(4):
         time.sleep(0.5)
-        assert os.read(pipe, 1 << 16).count(b"\n") == 1
-
-
-def test_nor_has_it_after_one_long_message(plant, stack):
-    send_long_lines(plant, 1)
-    send(plant, 60)
-    pipe = follow(stack, plant, *EXCLUSIVE).stdout.fileno()
-    for _ in range(4):
-        time.sleep(0.5)
-        assert os.read(pipe, 1 << 16).count(b"\n") == 1
+        assert (lines := holder.lines.read(1 << 16)).count(b"\n") == 1
+        holder.answer(lines.split()[0])
 
 
 def test_a_program_that_is_slow_over_lasting_lines_gets_those_with_deadlines_singly(plant, stack):
@@ -199,15 +206,20 @@ def test_so_does_one_that_is_slow_to_start_in_a_pipeline(plant, wrapper):
     assert subprocess.check_output(words, timeout=PATIENCE_S) == b"open\n"
 
 
-@pytest.mark.parametrize("options", [EXCLUSIVE, ["--max-age", "1000"]])
-def test_one_that_reads_only_now_and_then_gets_a_whole_batch_however_it_has_come(plant, stack, options):
-    pipe = follow(stack, plant, *options, "--batch", "20").stdout.fileno()
+@pytest.mark.parametrize("is_exclusive", [True, False])
+def test_one_that_reads_only_now_and_then_gets_a_whole_batch_however_it_has_come(plant, stack, is_exclusive):
+    holder = puppet(stack, plant, "--batch", "20") if is_exclusive else None
+    pipe = (holder.lines if holder else follow(stack, plant, "--max-age", "1000", "--batch", "20").stdout).fileno()
     with scree.Producer(plant.sender_api, "desk") as producer:
         for _ in range(30):
             producer.send(b"open")
             time.sleep(0.02)
     await_line(pipe)
-    assert [time.sleep(1) or os.read(pipe, 1 << 16).count(b"\n") for _ in range(2)] == [20, 10]
+    for count in [20, 10]:
+        time.sleep(1)
+        assert len(lines := os.read(pipe, 1 << 16).splitlines()) == count
+        if holder:
+            holder.answer(lines[-1].split()[0])
 
 
 @pytest.mark.parametrize(("options", "code"), [([], 1), (["--batch", "1"], 0)])
@@ -228,18 +240,18 @@ def test_a_program_that_waits_for_the_exit_gets_lasting_lines_and_is_told_of_oth
     assert (read.stdout.read(), read.wait(PATIENCE_S)) == (b"open\n" * 20, 0)
 
 
-def test_a_standby_takes_over_from_a_pipeline_whose_program_is_frozen(plant, stack):
+@pytest.mark.parametrize("further", [0, 1])
+def test_a_standby_takes_over_from_a_gateway_whose_program_is_frozen(plant, stack, further):
     send(plant, 1)
-    program = start(stack, ["cat"], stdin=follow(stack, plant, *EXCLUSIVE).stdout, stdout=subprocess.PIPE)
-    stack.callback(program.kill)
-    assert program.stdout.readline().startswith(b"1:")
-    program.send_signal(signal.SIGSTOP)
-    os.waitpid(program.pid, os.WUNTRACED)
-    send(plant, 1)
+    holder = puppet(stack, plant)
+    assert holder.take().startswith(b"1:")
+    os.kill(holder.pid, signal.SIGSTOP)
+    send(plant, further)
     eventually(lambda: not is_leased(plant))
     assert first_position(plant) == 1
-    program.send_signal(signal.SIGCONT)
-    assert [program.stdout.readline()[:2] for _ in range(2)] == [b"1:", b"2:"]
+    os.kill(holder.pid, signal.SIGCONT)
+    send(plant, 1 - further)
+    assert [holder.carry_out()[:2] for _ in range(2)] == [b"1:", b"2:"]
 
 
 def gateway(stack, plant, script, *options):
@@ -257,7 +269,7 @@ def test_and_from_one_whose_program_hangs_beyond_its_limit(plant, stack):
     script = 'read -r mark _; echo "$mark"; read -r _; echo hanging >&2; sleep 1000; :'
     holder = gateway(stack, plant, script, "--follow", "--time-limit", "1")
     await_words(holder, "hanging")
-    assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"2:")
+    assert puppet(stack, plant).take().startswith(b"2:")
     # This ends only once `sleep` is dead too.
     assert "--time-limit" in holder.stderr.read() and holder.wait(PATIENCE_S) == 1
 
@@ -299,7 +311,7 @@ def test_a_signal_reaches_the_program_and_the_lease_lasts_until_that_is_done(pla
     holder = gateway(stack, plant, script, "--follow")
     await_words(holder, "working")
     holder.send_signal(how)
-    assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"2:")
+    assert puppet(stack, plant).take().startswith(b"2:")
     assert holder.wait(PATIENCE_S) == -how and "signalled" in holder.stderr.read()
 
 
@@ -318,27 +330,29 @@ def test_and_from_one_that_is_frozen_behind_a_socket(plant, stack):
     """Node.js gives its children a socket. The read refuses that, unless the program is its own child."""
     send(plant, 2)
     near, _ = map(stack.enter_context, socket.socketpair())
-    assert start(stack, command(plant, "--follow", *EXCLUSIVE), stdout=near).wait(PATIENCE_S) == 1
+    assert start(stack, command(plant, "--follow", "--max-age", "1000"), stdout=near).wait(PATIENCE_S) == 1
     words = command(plant, "--follow", *EXCLUSIVE, "--exec", "sh", "-c", "read -r _; echo pid $$ >&2; kill -STOP $$")
     holder = start(stack, words, stdout=near, stderr=subprocess.PIPE, text=True)
     stack.callback(os.kill, int(await_words(holder, "pid").split()[1]), signal.SIGKILL)
-    assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"1:")
+    assert puppet(stack, plant).take().startswith(b"1:")
 
 
 def test_a_read_to_the_end_keeps_its_lease_until_its_last_line_is_confirmed(plant, stack):
     send(plant, 1)
-    read = start(stack, command(plant, *EXCLUSIVE), stdout=subprocess.PIPE, text=True)
-    mark = read.stdout.read().split()[0]
+    holder = Puppet(stack, plant.receiver_api)
+    mark = holder.lines.read().split()[0]
     time.sleep(3)
     assert is_leased(plant)
-    assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", mark).returncode == 0
-    assert read.wait(PATIENCE_S) == 0
+    holder.answer(mark)
+    holder.answers.close()
+    assert (holder.read.wait(PATIENCE_S), standing(plant).confirmed_through) == (0, 1)
 
 
-def test_and_fails_if_its_program_would_begin_only_after_the_exit(plant):
+@pytest.mark.parametrize("options", [[], ["--follow"]])
+def test_an_exclusive_read_without_a_program_of_its_own_is_refused_before_it_takes_the_lease(plant, options):
     send(plant, 1)
-    read = run_scree(*command(plant, *EXCLUSIVE)[1:])
-    assert read.returncode == 1 and "--exec" in read.stderr
+    read = subprocess.run(command(plant, *EXCLUSIVE, *options), capture_output=True, timeout=PATIENCE_S, check=False)
+    assert (read.returncode, read.stdout, is_leased(plant)) == (1, b"", False) and b"--exec PROGRAM" in read.stderr
 
 
 def test_two_runs_carry_out_a_slow_command_once(plant, stack, folder):
@@ -349,13 +363,10 @@ def test_two_runs_carry_out_a_slow_command_once(plant, stack, folder):
     assert (len((folder / "acts").read_text().split()), standing(plant).confirmed_through) == (1, 1)
 
 
-@pytest.mark.parametrize("is_child", [True, False])
-def test_a_restart_of_the_receiver_gives_a_lone_gateway_no_line_twice(plant, stack, folder, is_child):
+def test_a_restart_of_the_receiver_gives_a_lone_gateway_no_line_twice(plant, stack, folder):
     send(plant, 3)
     script = f'while read -r mark _; do echo "$mark" >> {folder}/acts; echo working >&2; sleep 4; echo "$mark"; done'
-    confirm = f"{PROGRAMS}/scree confirm --at {plant.receiver_api} --as scada"
-    pipeline = ["sh", "-c", f"{shlex.join(map(str, command(plant, *EXCLUSIVE)))} | {script} | {confirm}"]
-    read = gateway(stack, plant, script) if is_child else start(stack, pipeline, stderr=subprocess.PIPE, text=True)
+    read = gateway(stack, plant, script)
     await_words(read, "working")
     kill(plant, "receiver")
     time.sleep(1.6)
@@ -378,17 +389,19 @@ def test_a_child_and_all_that_it_has_started_die_with_a_read_that_is_killed(
 
 
 @pytest.mark.parametrize("sign", [signal.SIGSTOP, signal.SIGKILL])
-@pytest.mark.parametrize(("options", "valid_for"), [(["--json"], 3), (EXCLUSIVE, 1000)])
+@pytest.mark.parametrize(("is_exclusive", "valid_for"), [(False, 3), (True, 1000)])
 def test_no_command_goes_stale_in_the_pipe_of_a_read_that_is_stopped(
-    plant: PlainMesh, stack: ExitStack, sign: int, options: list[str], valid_for: int
+    plant: PlainMesh, stack: ExitStack, sign: int, is_exclusive: bool, valid_for: int
 ) -> None:
-    read = follow(stack, plant, *options)
+    holder = puppet(stack, plant) if is_exclusive else None
+    read = holder.read if holder else follow(stack, plant, "--json")
+    lines = holder.lines if holder else read.stdout
     send_commands_that_expire(plant, valid_for=valid_for, count=1)
-    await_line(read.stdout)
+    await_line(lines)
     read.send_signal(sign)
     stack.callback(read.send_signal, signal.SIGCONT)
     time.sleep(3.5)
-    assert (os.read(read.stdout.fileno(), 1), read.wait(PATIENCE_S)) == (b"", -signal.SIGKILL)
+    assert (os.read(lines.fileno(), 1), read.wait(PATIENCE_S)) == (b"", -signal.SIGKILL)
 
 
 def unread_bytes(pipe: IO[bytes]) -> int:
@@ -661,25 +674,10 @@ while read -r mark _; do echo has "$mark" >&2; echo "$mark"; done; touch {folder
     (folder / "go").touch()
     if is_refused:
         read.terminate()
-        assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"1:")
+        assert puppet(stack, plant).take().startswith(b"1:")
     else:
         eventually(lambda: standing(plant).confirmed_through == 2)
         assert had() == ["1:", "2:"]
-
-
-@pytest.mark.parametrize("is_refused", [True, False])
-def test_nor_does_a_pipeline(plant: PlainMesh, stack: ExitStack, folder: Path, is_refused: bool) -> None:
-    send(plant, 1)
-    read = follow(stack, plant, *EXCLUSIVE)
-    mark = read.stdout.readline().split()[0].decode()
-    displace_unseen(plant, stack, folder, read)
-    assert not (select.select([read.stdout], [], [], 10)[0] and read.stdout.readline().startswith(b"2:"))
-    if is_refused:
-        assert (read.stdout.read(), read.wait(PATIENCE_S)) == (b"", 1)
-        assert follow(stack, plant, *EXCLUSIVE).stdout.readline().startswith(b"1:")
-    else:
-        assert run_scree("confirm", "--at", plant.receiver_api, "--as", "scada", mark).returncode == 0
-        assert read.stdout.readline().startswith(b"2:")
 
 
 @pytest.mark.parametrize("batch", [1, 7])
@@ -747,19 +745,19 @@ def test_a_send_in_the_background_waits_for_its_terminal(plant):
 
 def test_a_read_ends_with_its_program_even_on_an_idle_stream(plant, stack):
     send(plant, 1)
-    read = follow(stack, plant, *EXCLUSIVE)
+    read = follow(stack, plant, "--max-age", "1000")
     read.stdout.readline()
     read.stdout.close()
     assert read.wait(PATIENCE_S) == 0
 
 
-def test_an_opening_mark_that_is_confirmed_already_neither_renews_its_lease_nor_fails(plant):
+def test_an_opening_mark_that_is_confirmed_already_neither_renews_its_lease_nor_fails(plant, stack):
     def confirm(mark):
         words = [PROGRAMS / "scree", "confirm", "--at", plant.receiver_api, "--as", "scada"]
         subprocess.run(words, input=f"{mark}\n", text=True, check=True, timeout=PATIENCE_S)
 
     send(plant, 2)
-    mark = run_scree(*command(plant, *EXCLUSIVE)[1:]).stdout.split()[0]
+    mark = unconfirmed_marks(stack, plant, 2)[0]
     confirm(mark)
     eventually(lambda: confirm(mark) or not is_leased(plant))
     assert first_position(plant) == 2
@@ -773,11 +771,12 @@ def open_pipeline(stack, plant, mark):
     return confirm
 
 
-@pytest.mark.parametrize(("done", "code", "confirmed"), [(1, 1, 0), (2, 0, 2)])
+@pytest.mark.parametrize(("done", "code", "confirmed"), [(1, 1, 1), (2, 0, 2)])
 def test_an_opening_mark_passes_just_if_the_next_lease_began_after_it(plant, stack, done, code, confirmed):
     send(plant, 3)
-    marks = [line.split()[0] for line in run_scree(*command(plant, *EXCLUSIVE)[1:]).stdout.splitlines()]
-    assert follow(stack, plant, *EXCLUSIVE, "--after", marks[done - 1]).stdout.readline()
+    marks = unconfirmed_marks(stack, plant, 3)
+    assert puppet(stack, plant, "--after", marks[done - 1]).take()
+    eventually(lambda: standing(plant).confirmed_through == done)
     confirm = open_pipeline(stack, plant, marks[1])
     confirm.stdin.close()
     assert (confirm.wait(PATIENCE_S), standing(plant).confirmed_through) == (code, confirmed)
@@ -785,7 +784,7 @@ def test_an_opening_mark_passes_just_if_the_next_lease_began_after_it(plant, sta
 
 def test_a_plain_read_outlasts_the_opening_mark_of_a_dead_holder_and_its_repetition(plant, stack):
     send(plant, 2)
-    mark = run_scree(*command(plant, *EXCLUSIVE)[1:]).stdout.split()[0]
+    mark = unconfirmed_marks(stack, plant, 2)[0]
     eventually(lambda: not is_leased(plant))
     shared = follow(stack, plant, "--as", "scada", "--after", mark).stdout
     assert shared.readline() == b"open\n"

@@ -1,13 +1,13 @@
 //! A reader's short calls. Each has a deadline, and none waits behind messages: see [`Channel`](crate::Channel).
 
-use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 use tonic::{Code, Response, Status};
 
+use crate::boot_time::BootTime;
 use crate::reader_client::ReaderClient;
 use crate::reply::is_transient;
 use crate::v1::{Heartbeat, PollRequest};
@@ -25,7 +25,7 @@ pub async fn within<T>(wait: Duration, call: impl Future<Output = Result<Respons
 }
 
 /// For a standby. A new lease passes on unless it is renewed soon, which leaves no time to connect.
-pub async fn keep_connected(mut client: ReaderClient) -> Infallible {
+pub async fn keep_connected(mut client: ReaderClient) {
     loop {
         within(ANSWER_WAIT_MAX, client.poll(PollRequest::default())).await.ok();
         sleep(LEASE).await;
@@ -35,7 +35,7 @@ pub async fn keep_connected(mut client: ReaderClient) -> Infallible {
 /// Asks for heartbeats, and keeps only the newest. See [`Reader::pulse`](crate::Reader::pulse).
 pub struct Pulse {
     /// With the time at which it was asked for.
-    newest: watch::Receiver<Option<Result<(Heartbeat, Instant), Status>>>,
+    newest: watch::Receiver<Option<Result<(Heartbeat, BootTime), Status>>>,
     _asking: JoinSet<()>,
 }
 
@@ -47,7 +47,7 @@ impl Pulse {
         let (report, newest) = watch::channel(None);
         let asking = async move {
             for index in (0..calls_per_beat).cycle() {
-                let asked_at = Instant::now();
+                let asked_at = BootTime::now();
                 let call = client.poll(PollRequest { heartbeat: true, ..PollRequest::default() });
                 match within(HEARTBEAT_WAIT_MAX, call).await.map(|answer| answer.heartbeat) {
                     Ok(Some(heartbeat)) if index == 0 => _ = report.send(Some(Ok((heartbeat, asked_at)))),
@@ -56,7 +56,7 @@ impl Pulse {
                     Err(status) if !is_transient(&status) => _ = report.send(Some(Err(status))),
                     _ => {}
                 }
-                sleep_until((asked_at + gap).into()).await;
+                sleep(asked_at + gap - BootTime::now()).await;
             }
         };
         Pulse { newest, _asking: JoinSet::from_iter([asking]) }

@@ -23,6 +23,7 @@
 
 mod address;
 mod backlog;
+mod boot_time;
 mod channel;
 mod chosen_stream;
 mod control;
@@ -44,6 +45,7 @@ mod ticket;
 mod tls;
 
 pub use address::{Address, BadAddress};
+pub use boot_time::BootTime;
 pub use channel::{
     CONNECTION_WINDOW_BYTES, Channel, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect, connect_with,
     connect_with_window,
@@ -51,7 +53,7 @@ pub use channel::{
 pub use chosen_stream::NO_SUCH_STREAM;
 pub use control::Pulse;
 pub use leader::LEADER_SERVICE;
-pub use lease::{generation_of, is_fenced};
+pub use lease::{generation_of, holder_of, is_fenced};
 pub use message::Draft;
 pub use producer::{Producer, dated_name};
 pub use progress::{ProducerError, Progress};

@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{BoxFuture, FutureExt, OptionFuture, ready};
 use tokio::task::JoinSet;
+use tokio::task::coop::unconstrained;
 use tonic::{Code, Response, Status, Streaming};
 
+use crate::boot_time::BootTime;
 use crate::channel::RETRY_GAP;
 use crate::control::{ANSWER_WAIT_MAX, Pulse, keep_connected, within};
 use crate::lease::{Lease, generation_of, is_fenced};
@@ -35,6 +37,8 @@ const WARNING_GAP: Duration = Duration::from_secs(10);
 pub struct Reader {
     feed: Feed,
     pulse: Option<Pulse>,
+    /// A standby's, for the renewals to come.
+    connection: Option<JoinSet<()>>,
     /// What is repeated for each name. The receiver takes only the names in its config.
     reminders: BTreeMap<String, (u64, JoinSet<()>)>,
 }
@@ -47,14 +51,19 @@ struct Feed {
     call: Call,
     silence: Silence,
     warned: Option<Instant>,
+    /// The last call has failed, so the next waits a moment.
+    has_failed: bool,
     lease: Option<Lease>,
+    /// Whether the present call came with that lease. If not, the lease lasts only while `keeps_lease`.
+    is_appointed: bool,
+    keeps_lease: bool,
     barren_leases: u32,
     /// The token of a lease that went to another, and the last position that was handed out before.
     displaced: Option<(String, u64)>,
     /// Messages that wait until the lease is known to be held.
     withheld: Option<Vec<Message>>,
     /// Where the batch begins that the program is working on, and since when.
-    in_hand: Option<(u64, Instant)>,
+    in_hand: Option<(u64, BootTime)>,
     /// The lease ran out while the program had this position in hand, and no receiver has said since who holds it.
     lapsed_at: Option<u64>,
     /// If it was not given a position.
@@ -108,7 +117,10 @@ impl Reader {
             call: Call::None,
             silence: Silence::default(),
             warned: None,
+            has_failed: false,
             lease: None,
+            is_appointed: false,
+            keeps_lease: false,
             barren_leases: 0,
             displaced: None,
             withheld: None,
@@ -116,7 +128,7 @@ impl Reader {
             lapsed_at: None,
             origin: None,
         };
-        Reader { feed, pulse: None, reminders: BTreeMap::new() }
+        Reader { feed, pulse: None, connection: None, reminders: BTreeMap::new() }
     }
 
     /// Has a new reader begin at a [`Start`](crate::Start), in place of its request's position and mark. One with a name
@@ -148,14 +160,14 @@ impl Reader {
 
     /// Like [`Reader::next_batch`], with heartbeats and leases too.
     pub async fn next_event(&mut self) -> Result<Option<Event>, Status> {
-        let Reader { feed, pulse, .. } = self;
+        let Reader { feed, pulse, connection, .. } = self;
         if let gap_ms @ 1.. = feed.request.heartbeat_ms {
             pulse.get_or_insert_with(|| Pulse::new(feed.client.clone(), gap_ms));
         }
-        let is_standby = feed.request.exclusive && feed.lease.is_none();
-        let connection = OptionFuture::from(is_standby.then(|| keep_connected(feed.client.clone())));
+        let is_standby = feed.request.exclusive && !feed.is_appointed;
+        let connect = || JoinSet::from_iter([keep_connected(feed.client.clone())]);
+        *connection = is_standby.then(|| connection.take().unwrap_or_else(connect));
         tokio::select! {
-            Some(never) = connection => match never {},
             Some(heartbeat) = OptionFuture::from(pulse.as_mut().map(Pulse::next)) => Ok(Some(Event::Heartbeat(heartbeat?))),
             event = feed.next() => event,
         }
@@ -208,7 +220,7 @@ impl Reader {
     }
 
     /// Until then [`Reader::has_lease`] is certain to hold, unless the read ends.
-    pub fn leased_until(&self) -> Option<Instant> {
+    pub fn leased_until(&self) -> Option<BootTime> {
         self.feed.lease.as_ref().map(Lease::certain_until)
     }
 
@@ -222,7 +234,7 @@ impl Reader {
     pub fn hand_back(&mut self, mut rest: Vec<Message>) {
         let Some(first) = rest.first() else { return };
         self.feed.request.from_position = first.position;
-        if self.feed.request.exclusive && self.feed.lease.is_none() {
+        if self.feed.request.exclusive && !self.feed.is_appointed {
             return self.stand_down();
         }
         rest.extend(self.feed.withheld.take().unwrap_or_default());
@@ -237,13 +249,26 @@ impl Reader {
 
     /// The newest heartbeat that [`Reader::next_event`] has not given, for a program that has no room for messages.
     pub fn take_heartbeat(&mut self) -> Result<Option<Heartbeat>, Status> {
-        self.pulse.as_mut().and_then(|pulse| pulse.next().now_or_never()).transpose()
+        self.pulse.as_mut().and_then(|pulse| unconstrained(pulse.next()).now_or_never()).transpose()
     }
 
     /// Lets the lease run out, for a program that cannot go on for now. It keeps its place if no standby has taken over
     /// by the time that it asks for the next event.
     pub fn stand_down(&mut self) {
-        (self.feed.lease, self.feed.call, self.feed.withheld) = (None, Call::None, None);
+        self.feed.end_call();
+    }
+
+    /// For a program that waits for events while it has a message in hand. As long as this is on, only a refused renewal
+    /// ends the lease, and neither a failed read nor [`Reader::stand_down`] does. Turn it off whenever nothing is in hand,
+    /// so that a reader which gets no messages makes way.
+    pub fn keep_lease(&mut self, keeps: bool) {
+        let feed = &mut self.feed;
+        feed.keeps_lease = keeps;
+        if !keeps && !feed.is_appointed {
+            feed.lease = None;
+        } else if feed.lease.is_none() && !feed.request.fencing_token.is_empty() {
+            feed.begin_renewals();
+        }
     }
 
     fn repeat(&mut self, ConfirmRequest { reader, position, after, .. }: ConfirmRequest) {
@@ -265,19 +290,24 @@ impl Feed {
         loop {
             self.locate().await?;
             // A call that has failed would pass for one that has ended.
-            match self.receive().await.inspect_err(|_| (self.call, self.withheld) = (Call::None, None)) {
+            match self.receive().await.inspect_err(|_| self.end_call()) {
                 Err(status) if is_transient(&status) => {
-                    self.lease = None;
-                    pause(&status, &mut self.warned).await;
+                    self.has_failed = true;
+                    warn(&status, &mut self.warned);
                 }
                 Err(status) if status.code() == Code::OutOfRange && self.follow_pruning().await? => {}
                 outcome => {
                     self.warned = None;
-                    // A reader that cannot go on must not keep its standby waiting.
-                    return outcome.inspect_err(|_| self.lease = None);
+                    return outcome;
                 }
             }
         }
+    }
+
+    /// A reader that cannot go on must not keep its standby waiting, unless its program has a message in hand.
+    fn end_call(&mut self) {
+        (self.call, self.withheld, self.is_appointed) = (Call::None, None, false);
+        self.lease.take_if(|_| !self.keeps_lease);
     }
 
     async fn locate(&mut self) -> Result<(), Status> {
@@ -351,7 +381,7 @@ impl Feed {
             if !lease.is_held().await {
                 return Err(Status::aborted("this reader's lease has ended"));
             }
-            self.in_hand = Some((self.request.from_position, Instant::now()));
+            self.in_hand = Some((self.request.from_position, BootTime::now()));
         }
         self.barren_leases = 0;
         let messages = self.withheld.take().expect("it has just been set");
@@ -368,7 +398,10 @@ impl Feed {
                     let mut client = self.client.clone();
                     let is_barren = self.barren_leases >= BARREN_LEASES_MAX;
                     self.barren_leases %= BARREN_LEASES_MAX;
-                    let delay = OptionFuture::from(is_barren.then(|| tokio::time::sleep(STANDBYS_TURN)));
+                    // It is part of the call, so that a wait which is dropped does not cut it short.
+                    let retry_gap = std::mem::take(&mut self.has_failed).then_some(RETRY_GAP);
+                    let delay = is_barren.then_some(STANDBYS_TURN).or(retry_gap);
+                    let delay = OptionFuture::from(delay.map(tokio::time::sleep));
                     Call::Opening(delay.then(async move |_| client.read(request).await).boxed())
                 }
                 Call::Opening(opening) => Call::Open(self.silence.open(opening).await?.into()),
@@ -389,12 +422,18 @@ impl Feed {
     }
 
     fn take_lease(&mut self, token: String, from_position: u64) {
-        self.lease = Some(Lease::new(self.client.clone(), self.request.reader.clone(), token.clone()));
         let last_token = std::mem::replace(&mut self.request.fencing_token, token);
+        self.is_appointed = true;
+        self.begin_renewals();
         let next = std::mem::replace(&mut self.request.from_position, from_position);
         if from_position < next {
             self.displaced = Some((last_token, self.displaced.as_ref().map_or(0, |it| it.1).max(next - 1)));
         }
+    }
+
+    fn begin_renewals(&mut self) {
+        let ReadRequest { reader, fencing_token, .. } = &self.request;
+        self.lease = Some(Lease::new(self.client.clone(), reader.clone(), fencing_token.clone()));
     }
 
     /// It has the token under which that position was handed out, since a later one would pass fenced work for done.
@@ -497,9 +536,13 @@ async fn remind(mut client: ReaderClient, request: ConfirmRequest) {
 }
 
 async fn pause(status: &Status, warned: &mut Option<Instant>) {
+    warn(status, warned);
+    tokio::time::sleep(RETRY_GAP).await;
+}
+
+fn warn(status: &Status, warned: &mut Option<Instant>) {
     if warned.is_none_or(|warned| warned.elapsed() >= WARNING_GAP) {
         *warned = Some(Instant::now());
         tracing::warn!("waiting for the receiver: {}", root_cause(status));
     }
-    tokio::time::sleep(RETRY_GAP).await;
 }

@@ -1,12 +1,11 @@
 //! Lends the Rust reader's batches to Python, which takes one message at a time, and confirms from any thread.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use prost::Message as _;
 use scree_api::v1::{LocateResponse, Message, ReadResponse};
-use scree_api::{Event, Reader};
+use scree_api::{BootTime, Event, Reader};
 use tokio::sync::{mpsc, oneshot, watch};
 use tonic::Status;
 
@@ -20,7 +19,7 @@ pub struct Inbox {
     /// That of the messages, or else of the last lease.
     pub fencing_token: Option<String>,
     /// After this, an exclusive reader's messages must go back, and come again once the lease is certain.
-    leased_until: Option<Instant>,
+    leased_until: Option<BootTime>,
     /// What follows the messages. A refusal is raised once, and the next request tries again.
     pub end: Option<Result<(), Status>>,
     /// The last message that was taken, with its token.
@@ -43,7 +42,7 @@ pub enum Command {
 impl Inbox {
     /// The message that may be taken now.
     pub fn due(&self) -> Option<&Message> {
-        self.messages.front().filter(|_| self.leased_until.is_none_or(|until| Instant::now() < until))
+        self.messages.front().filter(|_| self.leased_until.is_none_or(|until| BootTime::now() < until))
     }
 
     pub fn encode_portion(&self) -> Option<Vec<u8>> {

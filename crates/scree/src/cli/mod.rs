@@ -101,7 +101,7 @@ pub enum Command {
     Send(send::Send),
     /// Print the stream
     Read(read::Read),
-    /// Kill a process group once standard input ends. `read --exec` runs it
+    /// Run a program, and kill all that it has started if the read dies. `read --exec` runs it
     #[command(hide = true)]
     Ward(read::Ward),
     /// Take lines back for a read that is killed or stopped. `read` runs it
@@ -162,7 +162,7 @@ impl Command {
             Command::Vouch(vouch) => vouch.run(),
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),
-            Command::Ward(ward) => ward.run(),
+            Command::Ward(ward) => return ward.run(),
             Command::Guard(guard) => guard.run(),
             Command::Confirm(confirm) => run_client(confirm.run()),
             Command::ResetReader(reset) => run_client(reset.run()),

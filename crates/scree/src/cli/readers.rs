@@ -1,17 +1,16 @@
 //! `scree confirm` and `scree reset-reader`
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use scree_api::v1::{PollRequest, ReadRequest};
 use scree_api::{LEASE, Reader, ReaderClient};
 use tokio::time::timeout;
-use tonic::Code;
 
 use super::lines::Lines;
 use super::place::Place;
 use super::read::refused;
 use super::scope::stream_name;
 use super::tls::TlsOptions;
-use super::{say, values};
+use super::values;
 
 #[derive(clap::Args)]
 pub struct Confirm {
@@ -42,16 +41,14 @@ impl Confirm {
         };
         let confirm = async |Place { position, mark, mut token }, is_start: bool| {
             // A mark that is confirmed already is repeated even if its token is refused.
-            if is_start && token.is_some() && is_confirmed(position).await {
-                token = None;
-            }
-            // It may be the last run's mark, which races with this run's read.
+            let is_repeat = is_start && token.is_some() && is_confirmed(position).await;
+            token.take_if(|_| is_repeat);
+            // It may be the mark of an exclusive run, whose lease must not be revived.
             let may_be_earlier = is_start && token.is_some();
             let request = ReadRequest {
                 reader: self.reader.clone(),
-                // A pipeline opens with what it had done before it began, even if it begins as a standby. Only a
-                // mark shows that it has had the message.
-                exclusive: is_start && token.is_none() && mark.is_some(),
+                // That passes even while another holds the lease.
+                exclusive: is_repeat,
                 done_through: Some(position),
                 after: mark,
                 fencing_token: token.unwrap_or_default(),
@@ -62,30 +59,18 @@ impl Confirm {
                 true => client.confirm_earlier(&self.reader, position).await,
                 false => client.confirm(&self.reader, position).await,
             };
-            match outcome {
-                Err(status) if status.code() == Code::Aborted && is_start && is_confirmed(position).await => Ok(client),
-                outcome => outcome.map(|()| client),
-            }
+            outcome.map(|()| client)
         };
         if let Some(place) = self.position.clone() {
             return confirm(place, false).await.map(drop).map_err(refused);
         }
         let mut places = Places { lines: Lines::of_stdin(), ahead: None };
         // The last client repeats its confirmation while the next line is awaited.
-        let (mut _last, mut highest, mut confirmed) = (None, None, 0);
-        while let Some(place) = places.next(highest.is_some()).await? {
-            let (position, is_start) = (place.position, highest.is_none());
-            highest = highest.max(Some(position));
-            match confirm(place, is_start).await {
-                // The read is a standby again, and must still have somebody to confirm for it at its next turn.
-                Err(status) if status.code() == Code::Aborted => {
-                    say(&format!("position {position} is not confirmed: {}", refused(status)));
-                }
-                outcome => (_last, confirmed) = (Some(outcome.map_err(refused)?), position.max(confirmed)),
-            }
+        let mut last = None;
+        while let Some(place) = places.next(last.is_some()).await? {
+            let context = format!("position {} was not confirmed", place.position);
+            last = Some(confirm(place, last.is_none()).await.map_err(refused).context(context)?);
         }
-        let highest = highest.unwrap_or(0);
-        ensure!(confirmed >= highest, "position {highest} was not confirmed, since this reader's lease had ended");
         Ok(())
     }
 }

@@ -1,28 +1,41 @@
 //! What a consumer learns from the commands before it acts: age, liveness, and whether it is the active one.
 
 use std::fs::{self, File};
+use std::io::Write;
 
 use itertools::Itertools;
 use rustix::process::{Pid, Signal, kill_process};
-use scree_api::Reader;
-use scree_api::v1::ReadRequest;
+use scree_api::v1::{PollRequest, ReadRequest};
+use scree_api::{Reader, ReaderClient};
 use serde_json::{Value, json};
 
 use crate::clients::channel;
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::mesh::{Mesh, Process, wait_until};
 
+/// Copies its lines to one file, and prints the marks that the test adds to another.
+const RECORDER: &str = r#"exec 3<&0; cat <&3 >> "$0" & exec tail --lines=+1 --follow --sleep-interval=0.05 "$1""#;
+
 /// `scree read --follow --json`
 struct Gateway {
     process: Process,
     output: tempfile::NamedTempFile,
+    answers: tempfile::NamedTempFile,
 }
 
 impl Gateway {
     fn start(mesh: &Mesh, options: &str) -> Gateway {
-        let (output, mut read) =
-            (tempfile::NamedTempFile::new().unwrap(), mesh.command(&format!("read -f --json {options}")));
-        Gateway { process: Process(read.stdout(File::create(&output).unwrap()).spawn().unwrap()), output }
+        let [output, answers] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
+        let mut read = mesh.command(&format!("read -f --json {options}"));
+        if options.contains("--exclusive") {
+            read.args(["--batch", "100", "--exec", "sh", "-c", RECORDER]).args([output.path(), answers.path()]);
+        }
+        Gateway { process: Process(read.stdout(File::create(&output).unwrap()).spawn().unwrap()), output, answers }
+    }
+
+    /// After a restart of the receiver, no further line comes before this.
+    fn answer(&self, mark: &str) {
+        self.answers.as_file().write_all(format!("{mark}\n").as_bytes()).unwrap();
     }
 
     fn lines(&self) -> Vec<Value> {
@@ -46,13 +59,23 @@ impl Gateway {
         self.await_last(|line| line["position"] == position)["mark"].as_str().unwrap().to_owned()
     }
 
+    /// A read that is stopped in the midst of an offer would be killed by its second process.
     fn signal(&self, signal: Signal) {
+        let stat = format!("/proc/{}/stat", self.process.0.id());
+        wait_until("it rests", || !fs::read_to_string(&stat).unwrap().contains(") R "));
         kill_process(Pid::from_child(&self.process.0), signal).unwrap();
     }
 }
 
 fn token_of(mark: &str) -> &str {
     mark.rsplit(':').next().unwrap()
+}
+
+fn is_leased(mesh: &Mesh) -> bool {
+    let request = PollRequest { reader: "scada".into(), ..PollRequest::default() };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let answer = runtime.block_on(async { ReaderClient::new(channel(mesh, "receiver").await).poll(request).await });
+    answer.is_ok_and(|it| it.get_ref().is_leased)
 }
 
 fn name_reader(mesh: &Mesh, nodes: &[&str]) {
@@ -112,6 +135,7 @@ fn a_standby_takes_over_and_the_displaced_reader_is_fenced() {
     mesh.kill("receiver");
     fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
     mesh.start("receiver");
+    first.answer(&third);
     assert!([old, new, third, first.await_mark(&mesh, 5)].is_sorted_by(|a, b| token_of(a) < token_of(b)));
 }
 
@@ -125,7 +149,6 @@ fn a_reader_that_gets_the_lease_back_prints_again_what_is_unconfirmed() {
     returning.signal(Signal::STOP);
     let other = Gateway::start(&mesh, "--as scada --exclusive");
     other.await_last(|line| line["position"] == 1);
-    // As a standby's pipeline opens.
     mesh.succeed("confirm --as scada", "0\n");
     mesh.fail("confirm --as scada", &format!("{fenced}\n"), "position 1 was not confirmed");
     drop(other);
@@ -142,7 +165,8 @@ fn confirm_takes_no_bare_position_past_a_lease() {
     let holder = Gateway::start(&mesh, "--as scada --exclusive");
     let mark = holder.await_mark(&mesh, 1);
     mesh.fail("confirm --as scada", "1\n", "an exclusive reader holds this name");
-    mesh.succeed("confirm --as scada", &format!("{}\n", mark.rsplit_once(':').unwrap().0));
+    mesh.fail("confirm --as scada", &format!("{}\n", mark.rsplit_once(':').unwrap().0), "an exclusive reader holds");
+    mesh.succeed("confirm --as scada", &format!("{mark}\n"));
 }
 
 #[test]
@@ -151,11 +175,10 @@ fn confirm_sends_only_the_last_of_the_lines_that_wait() {
     name_reader(&mesh, &["receiver"]);
     mesh.start_all();
     let holder = Gateway::start(&mesh, "--as scada --exclusive");
-    let [first, second] = [1, 2].map(|position| holder.await_mark(&mesh, position) + "\n");
-    // Each of these that is sent is named as refused.
-    let fenced = second.replace('\n', "x\n").repeat(10);
-    let said = mesh.fail("confirm --as scada", &format!("0\n{first}\n{fenced}bad\n"), "line 14");
-    assert_eq!(said.matches("position 2 is not confirmed").count(), 1, "{said}");
+    let [first, _] = [1, 2].map(|position| holder.await_mark(&mesh, position));
+    // Any of these that was sent would be refused for its digest.
+    let strays = format!("1:{}:{}\n", "00".repeat(32), token_of(&first)).repeat(10);
+    mesh.fail("confirm --as scada", &format!("0\n{strays}\n{first}\nbad\n"), "line 14");
     drop(holder);
     let standby = Gateway::start(&mesh, "--as scada --exclusive");
     standby.await_last(|line| line["position"] == 2);
@@ -191,7 +214,7 @@ fn lose_holder_and_disks(mesh: &mut Mesh, receivers: &[&'static str]) {
     receivers.iter().for_each(|node| mesh.start(node));
     if receivers.len() > 1 {
         // A group has no anchor, so later confirmations may have gone with its disks.
-        mesh.fail("read --json --as scada --exclusive", "", "positions 2 to 4 may have been confirmed");
+        mesh.fail("read --json --as scada --exclusive --exec cat", "", "positions 2 to 4 may have been confirmed");
         let [leader, ..] = mesh.await_whole(RECEIVERS);
         mesh.succeed(&format!("reset-reader scada --at {}", mesh.api(leader)), "");
     }
@@ -225,7 +248,7 @@ fn the_reset_after_a_rollback_has_no_lost_confirmation_repeated() {
     wait_until("a stop", || SENDERS.iter().any(|node| mesh.status(node)["state"] == "stopped"));
     mesh.succeed(&format!("reinstate --overrule {}", mesh.at(&SENDERS)), "");
     wait_until("the rollback", || RECEIVERS.iter().any(|node| mesh.status(node)["state"] == "running"));
-    let read = "read --as scada --exclusive --marks";
+    let read = "read --as scada --exclusive --marks --exec cat";
     mesh.fail(read, "", "rolled back");
     let said = mesh.succeed("reset-reader scada", "");
     assert!(said.contains("stays refused") && !said.contains("may read"), "{said}");
@@ -246,6 +269,7 @@ fn the_token_rises_with_each_failover() {
         let members @ [leader, ..] = mesh.await_whole(RECEIVERS);
         assert_eq!(members.map(|member| mesh.get(member, "/leaderz").0), [200, 503, 503]);
         mesh.kill(leader);
+        gateway.answer(marks.last().unwrap());
         marks.push(gateway.await_mark(&mesh, position));
         mesh.start(leader);
     }
@@ -300,7 +324,7 @@ fn a_gateway_goes_on_after_a_planned_move_of_the_receiver() {
     mesh.start_all();
     let holder = Gateway::start(&mesh, "--as scada --exclusive");
     mesh.succeed(&format!("confirm --as scada {}", holder.await_mark(&mesh, 1)), "");
-    holder.await_mark(&mesh, 2);
+    let in_hand = holder.await_mark(&mesh, 2);
     mesh.signal("receiver", Signal::TERM);
     assert!(mesh.process("receiver").wait().unwrap().success());
     ["data", "config.anchor"].iter().for_each(|it| fs::remove_dir_all(mesh.path("receiver").join(it)).unwrap());
@@ -308,12 +332,17 @@ fn a_gateway_goes_on_after_a_planned_move_of_the_receiver() {
     mesh.succeed(&format!("member --dir . replace receiver --key {key}"), "");
     ["r0", "r1", "r2", "r3", "sender"].into_iter().for_each(|node| mesh.hang_up(node, "reloaded"));
     mesh.start("receiver");
+    // Its program has printed no mark, so nothing but its place keeps the second line from coming again.
+    let is_back = || mesh.status("receiver")["state"] == "running" && is_leased(&mesh);
+    wait_until("the holder renews", is_back);
+    holder.answer(&in_hand);
     holder.await_mark(&mesh, 3);
     assert_eq!(holder.lines().len(), 3);
+    wait_until("the confirmation", || mesh.status("receiver")["readers"][0]["lag_messages"] == 1);
     drop(holder);
     let standby = Gateway::start(&mesh, "--as scada --exclusive");
     standby.await_mark(&mesh, 4);
-    assert_eq!(standby.lines()[0]["position"], 2);
+    assert_eq!(standby.lines()[0]["position"], 3);
 }
 
 /// The gateway's runtime runs only within `next`, so it is frozen in between.

@@ -163,13 +163,14 @@ fn a_rollback_of_format_5_still_refuses_its_readers_and_one_reset_is_enough() {
         }
         assert!(mesh.succeed("read", "") == lines(1..=4) + &lines(105..=108));
         mesh.fail("read --from 7", "", "rolled back");
-        mesh.fail("read --as scada --exclusive --marks", "", "rolled back");
+        mesh.fail("read --as scada --exclusive --marks --exec cat", "", "rolled back");
         // That group has also lost most of its members, which is a second reason.
         if is_lone {
             mesh.succeed("reset-reader scada", "");
-            let mut read = mesh.command("read --as scada --exclusive --marks");
-            let mut read = Process(read.stdout(Stdio::piped()).spawn().unwrap());
-            let printed = std::io::read_to_string(read.0.stdout.take().unwrap()).unwrap();
+            fs::write(mesh.path("act"), "tee printed | stdbuf -oL cut -f1").unwrap();
+            let at = mesh.api("receiver");
+            mesh.succeed(&format!("read --at {at} --as scada --exclusive --marks --exec sh act"), "");
+            let printed = fs::read_to_string(mesh.path("printed")).unwrap();
             assert!(printed.lines().map(|line| &line[..2]).eq(["5:", "6:", "7:", "8:"]), "{printed}");
         }
     }

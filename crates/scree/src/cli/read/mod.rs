@@ -2,41 +2,43 @@
 
 mod beginning;
 mod claim;
-mod consumer;
 mod delivery;
-mod doubt;
 mod ends;
+mod family;
 mod format;
+mod ledger;
 mod pipe;
 mod program;
 mod sentry;
+mod shared;
 mod signals;
+mod terminal;
 mod warden;
 mod withdrawal;
 
 use std::ffi::OsString;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use scree_api::v1::{PollRequest, ReadRequest};
-use scree_api::{Channel, HEARTBEAT_MS, LEASE, Reader, ReaderClient};
-use tokio::time::{sleep, timeout};
+use scree_api::v1::ReadRequest;
+use scree_api::{HEARTBEAT_MS, Reader};
 use tonic::Status;
 
 use self::beginning::Beginning;
-use self::delivery::Delivery;
+use self::delivery::{Delivery, tend_lease};
+use self::ledger::{Ledger, Terms};
 use self::pipe::Output;
 use self::program::Program;
 pub use self::sentry::Guard;
+use self::shared::SharedLedger;
 pub use self::warden::Ward;
 use super::place::Place;
 use super::scope::stream_name;
 use super::tls::TlsOptions;
-use super::{say, values, whole_lines};
+use super::{values, whole_lines};
 
 /// A wait this long is worth an explanation.
 const HINT_AFTER: Duration = Duration::from_secs(3);
-const CONFIRMATION_CHECK_GAP_MAX: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Read {
@@ -91,7 +93,8 @@ pub struct Read {
     heartbeats: bool,
     // It gains one active consumer among several. It is off because it skips what the name has confirmed; turn it on
     // for a consumer that has a standby.
-    /// Wait until no other reads under this name, and go on after what that has confirmed. Marks end in a fencing token
+    /// Wait until no other reads under this name, and go on after what that has confirmed. Marks end in a fencing token.
+    /// It needs `--exec`
     #[arg(long, requires_all = ["reader", "marked"], conflicts_with = "allow_behind")]
     exclusive: bool,
     /// Read as this named reader, and so not while it is refused. Only `--exec` and `scree confirm` confirm
@@ -116,6 +119,11 @@ pub struct Read {
 
 impl Read {
     pub async fn run(self) -> Result<()> {
+        ensure!(
+            !self.exclusive || !self.exec.is_empty(),
+            "`--exclusive` needs `--exec`, since the read must know when its program is done with a command. In place of \
+             `scree read ... | PROGRAM | scree confirm ...`, run `scree read ... --exec PROGRAM`"
+        );
         let first = if let Beginning::Position(position) = self.from { position.get() } else { 1 };
         let request = ReadRequest {
             from_position: self.after.as_ref().map_or(first, |after| after.position.saturating_add(1)),
@@ -127,11 +135,11 @@ impl Read {
             exclusive: self.exclusive,
             ..ReadRequest::default()
         };
+        let input = (!self.exec.is_empty()).then(Program::open_input).transpose()?;
         whole_lines::check_start()?;
         signals::start_log()?;
         let channel = self.tls.connect(&self.at, &self.stream).await?;
-        let program = (!self.exec.is_empty()).then(|| Program::start(&self, channel.clone())).transpose()?;
-        let mut output = Output::of_stdout(program.is_some())?;
+        let mut output = Output::of_stdout(input.is_some())?;
         if self.is_all_paced() || self.max_age.is_some() {
             output.check_withdrawal()?;
         }
@@ -140,16 +148,29 @@ impl Read {
         if let Beginning::Located(start) = self.from {
             reader = reader.starting(start);
         }
-        let answers = program.as_ref().map(Program::answers);
-        let outcome = Delivery::new(&self, (&mut reader, channel.clone()), &mut output, answers).run().await;
+        let ledger = SharedLedger::new(Ledger::new(Terms {
+            batch: self.batch(),
+            takes_marks: input.is_some(),
+            is_exclusive: self.exclusive,
+            time_limit: self.time_limit,
+        }));
+        let delivery = Delivery::new(&self, &mut reader, &mut output, ledger.clone())?;
+        let program = input.map(|input| Program::start(&self, channel, input, ledger.clone())).transpose()?;
+        let delivered = delivery.run().await;
         output.close()?;
-        match (program, outcome) {
-            (Some(program), outcome) => program.finish().await.and(outcome.map(drop)),
-            (None, Ok(Some(last))) if self.exclusive && !self.follow => {
-                self.await_confirmation(channel, &output, last).await
-            }
-            (None, outcome) => outcome.map(drop),
+        let Some(program) = program else { return delivered.map(drop) };
+        let finished = tokio::select! {
+            finished = program.finish() => finished,
+            never = tend_lease(&ledger, &mut reader) => match never {},
+        };
+        match (finished, delivered) {
+            (Ok(()), Ok(false)) => Err(anyhow!("the program has exited before the end of its input")),
+            (finished, delivered) => both(finished, delivered.map(drop)),
         }
+    }
+
+    fn batch(&self) -> usize {
+        self.batch.map_or(1, usize::from)
     }
 
     /// Whether even a message that cannot expire must not wait in a program's buffer. It would outlast the lease, or
@@ -157,30 +178,13 @@ impl Read {
     fn is_all_paced(&self) -> bool {
         self.exclusive || self.heartbeats && self.json
     }
+}
 
-    /// A program that has closed the pipe may be waiting for this process to end, so it gets only one lease more.
-    async fn await_confirmation(&self, channel: Channel, output: &Output, last: u64) -> Result<()> {
-        let request = PollRequest { reader: self.reader.clone().unwrap_or_default(), ..PollRequest::default() };
-        let (mut client, mut confirmed, began_at) = (ReaderClient::new(channel), 0, Instant::now());
-        let (mut busy_at, mut hint) = (began_at, Some(format!("keeping the lease until position {last} is confirmed")));
-        loop {
-            let answer = timeout(LEASE, client.poll(request.clone())).await.ok().and_then(Result::ok);
-            let now_confirmed = answer.map(|it| it.get_ref().confirmed_through);
-            if now_confirmed >= Some(last) {
-                return Ok(());
-            }
-            // Nothing can be confirmed while the receiver is away.
-            if now_confirmed != Some(confirmed) || output.has_reader() {
-                (confirmed, busy_at) = (now_confirmed.unwrap_or(confirmed), Instant::now());
-            }
-            ensure!(
-                busy_at.elapsed() < LEASE,
-                "position {last} is not confirmed, and the lease ends here, so another gateway may get these lines too. \
-                 Do not act on them now. Use `--exec`, or confirm each line while the pipe is open"
-            );
-            hint.take_if(|_| began_at.elapsed() > HINT_AFTER).inspect(|hint| say(hint));
-            sleep((began_at.elapsed() / 4).min(CONFIRMATION_CHECK_GAP_MAX)).await;
-        }
+/// Either failure may be the one that names the remedy.
+fn both(first: Result<()>, second: Result<()>) -> Result<()> {
+    match (first, second) {
+        (Err(first), Err(second)) => Err(anyhow!("{first:#}\nalso, {second:#}")),
+        (first, second) => first.and(second),
     }
 }
 

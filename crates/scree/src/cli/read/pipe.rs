@@ -2,21 +2,20 @@
 
 use std::fs::File;
 use std::io::{self, Stdout};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{FileType, Mode, OFlags, fstat, open};
+use rustix::fs::{FileType, fstat};
 use rustix::io::ioctl_fionread;
 use rustix::param::page_size;
 use rustix::pipe::{fcntl_getpipe_size, fcntl_setpipe_size};
 use rustix::stdio::dup2_stdout;
 
 use super::claim::Claim;
-use super::ends::reopen;
 use super::signals::ENDING;
 use crate::cli::whole_lines::{self, LOOK_GAP_MAX, Looks, is_closed, kind_of, pipe_room};
 
@@ -34,8 +33,6 @@ pub struct Output {
 }
 
 struct Pipe {
-    /// It is neither end. A read end would hide that the program has gone, and a write end that the lines have ended.
-    path: Option<OwnedFd>,
     claim: Option<Claim>,
     usual_size: usize,
     /// As after `2>&1`. A warning must not wait for room then, since no line is taken back meanwhile.
@@ -51,12 +48,11 @@ impl Output {
     pub fn of_stdout(are_signals_caught: bool) -> Result<Output> {
         let stdout = io::stdout();
         let pipe = fcntl_getpipe_size(&stdout).ok().map(|usual_size| {
-            let path = open("/proc/self/fd/1", OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
             let fatal = SigSet::from_iter(ENDING.into_iter().filter(|_| !are_signals_caught).chain([Signal::SIGTSTP]));
             let signals = SignalFd::with_flags(&fatal, SfdFlags::SFD_CLOEXEC)?;
             let [own, other] = [fstat(&stdout), fstat(io::stderr())].map(|it| it.map(|it| (it.st_dev, it.st_ino)));
             let claim = Claim::new(stdout.as_fd()).ok();
-            anyhow::Ok(Pipe { path, claim, usual_size, has_stderr: own == other, fatal, signals, holds_signals: false })
+            anyhow::Ok(Pipe { claim, usual_size, has_stderr: own == other, fatal, signals, holds_signals: false })
         });
         let is_socket = kind_of(&stdout)? == FileType::Socket;
         Ok(Output { stdout, pipe: pipe.transpose()?, is_socket, looks: Looks::default() })
@@ -148,11 +144,5 @@ impl Output {
             dup2_stdout(File::options().write(true).open("/dev/null")?)?;
         }
         Ok(())
-    }
-
-    /// Whether a program has the pipe open, also after [`Output::close`].
-    pub fn has_reader(&self) -> bool {
-        let end = self.pipe.as_ref().and_then(|pipe| reopen(pipe.path.as_ref()?.as_fd(), OFlags::WRONLY).ok());
-        end.is_some_and(|end| !is_closed(&end, Duration::ZERO))
     }
 }

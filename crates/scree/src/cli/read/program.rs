@@ -1,253 +1,230 @@
 //! The program of `--exec`, which reads lines and prints the mark of each that it has carried out.
 
-use std::collections::VecDeque;
-use std::io;
+use std::convert::Infallible;
+use std::fs;
+use std::io::{self, PipeReader};
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use futures_util::future::{OptionFuture, maybe_done};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures_util::FutureExt;
+use futures_util::future::{FusedFuture, OptionFuture, maybe_done};
 use nix::sys::signal::{Signal, killpg};
-use nix::unistd::Pid;
+use rustix::process::{Pid, kill_process};
 use rustix::stdio::dup2_stdout;
 use scree_api::v1::ReadRequest;
-use scree_api::{Channel, LEASE, Reader};
+use scree_api::{BootTime, Channel, LEASE, Reader};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
-use tokio::process::{Child, Command};
+use tokio::process::{Child, ChildStdout, Command};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 
+use super::family::{Family, children_of};
+use super::ledger::Ledger;
+use super::shared::SharedLedger;
 use super::signals::{catch, end_by};
-use super::warden::Warden;
-use super::{Read, refused};
+use super::warden::{SWEEP_GAP, helper};
+use super::{Read, both, refused};
 use crate::cli::place::Place;
 use crate::cli::say;
 
-/// The lines that a program may have without an answer, if they cannot go out of date. Further ones wait.
-pub const UNANSWERED_MAX: usize = 1 << 16;
 /// Any mark is far shorter.
 const ANSWER_BYTES_MAX: u64 = 1 << 10;
 const LIMIT_CHECK_GAP: Duration = Duration::from_millis(20);
-/// Something that the program has started may keep its output open for good.
-const LAST_ANSWER_WAIT_MAX: Duration = Duration::from_millis(500);
+const STOP_CHECK_GAP: Duration = Duration::from_millis(200);
+/// For the marks that are in the pipe. Something that the program has started may keep that open for good.
+const LAST_ANSWER_WAIT_MAX: Duration = Duration::from_millis(100);
+/// A process that outlasts SIGKILL for so long is another user's, or hangs in the kernel.
+const DEATH_WAIT_MAX: Duration = Duration::from_secs(1);
 
 pub struct Program {
-    answers: Answers,
+    ledger: SharedLedger,
+    /// The one that has ended the read.
+    signal: watch::Receiver<Option<Signal>>,
     /// It has the runtime's other thread, and so goes on while a line waits for room.
     supervision: JoinHandle<Result<()>>,
 }
 
-/// What the program owes.
-#[derive(Clone, Default)]
-pub struct Answers(watch::Sender<Debt>);
-
-#[derive(Default)]
-struct Debt {
-    marks: VecDeque<String>,
-    /// Whether a message waits for the program, or the read for its exit.
-    is_awaited: bool,
-    /// When the program last answered, or last had nothing to do.
-    since: Option<Instant>,
-    is_over: bool,
-    /// The one that has ended the read.
-    signal: Option<Signal>,
-}
-
-impl Debt {
-    fn is_due(&self) -> bool {
-        self.is_awaited || !self.marks.is_empty()
-    }
+struct Supervisor {
+    ledger: SharedLedger,
+    family: Family,
+    /// What `/proc` calls the program's input.
+    pipe: PathBuf,
 }
 
 impl Program {
-    /// Its input becomes this process's standard output.
-    pub fn start(options: &Read, channel: Channel) -> Result<Program> {
-        let ((input, output), mut command) = (io::pipe()?, Command::new(&options.exec[0]));
-        // In a group of its own, whatever it has started can be killed with it.
-        command.args(&options.exec[1..]).stdin(input).stdout(Stdio::piped()).process_group(0);
-        let child = command.spawn().with_context(|| format!("cannot run {:?}", options.exec[0]))?;
+    /// Makes this process's standard output a pipe, and gives the other end.
+    pub fn open_input() -> Result<PipeReader> {
+        let (input, output) = io::pipe()?;
         dup2_stdout(output)?;
+        Ok(input)
+    }
+
+    /// Any other child of this process must have been started before.
+    pub fn start(options: &Read, channel: Channel, input: PipeReader, ledger: SharedLedger) -> Result<Program> {
+        let pipe = fs::read_link(format!("/proc/self/fd/{}", input.as_raw_fd())).context("cannot look into /proc")?;
+        let supervisor = Supervisor { ledger: ledger.clone(), family: Family::found()?, pipe };
+        let warden =
+            Command::from(helper("ward")).arg("--").args(&options.exec).stdin(input).stdout(Stdio::piped()).spawn();
+        let warden = warden.context("cannot start the process that ends the program with this one")?;
         // The last run may have ended before it had confirmed what this one goes on after.
         let opening = options.after.clone().filter(|it| it.mark.is_some()).map(|it| Place { token: None, ..it });
-        let (answers, (done, to_confirm)) = (Answers::default(), watch::channel(opening));
-        let group =
-            child.id().and_then(|id| id.try_into().ok()).map(Pid::from_raw).expect("it has not been waited for");
-        let warden = Warden::start(group).context("cannot start the process that ends the program with this one")?;
-        // No signal reaches that group by itself. The lease lasts until the exit, or a standby would work beside it.
-        let debt = answers.clone();
+        let ((done, to_confirm), (report, signal)) = (watch::channel(opening), watch::channel(None));
+        let (parent, ending) = (id_of(&warden).expect("it has not been waited for"), ledger.clone());
+        // No signal reaches the program's group by itself. The lease lasts until the exit, or a standby would work beside it.
         catch(move |signal| {
-            debt.0.send_modify(|debt| (debt.signal, debt.is_over) = (Some(signal), true));
-            killpg(group, signal).and_then(|()| killpg(group, Signal::SIGCONT)).ok();
+            report.send_replace(Some(signal));
+            ending.end();
+            for group in children_of(parent).into_iter().map(|it| nix::unistd::Pid::from_raw(it.as_raw_pid())) {
+                killpg(group, signal).and_then(|()| killpg(group, Signal::SIGCONT)).ok();
+            }
         })?;
-        let (debt, reader, time_limit) = (answers.clone(), options.reader.clone(), options.time_limit);
+        let (reader, mut signalled) = (options.reader.clone(), signal.clone());
         let supervision = tokio::spawn(async move {
-            let work = async {
-                let outcome = supervise(child, group, &debt, done, time_limit).await;
-                drop(warden);
-                debt.end();
-                outcome
-            };
             let confirmations = async {
                 let outcome = OptionFuture::from(reader.map(|reader| confirm(channel, reader, to_confirm))).await;
-                outcome.unwrap_or(Ok(())).inspect_err(|_| debt.end())
+                outcome.unwrap_or(Ok(())).inspect_err(|_| supervisor.ledger.end())
             };
-            let (mut work, mut confirmations) = (pin!(work), pin!(maybe_done(confirmations)));
+            let (mut work, mut confirmations) = (pin!(supervisor.run(warden, done)), pin!(maybe_done(confirmations)));
             let work = tokio::select! {
                 work = &mut work => work,
                 () = &mut confirmations => work.await,
             };
             // The receiver may be away for good, and a signal has to end the read all the same.
             let signalled = async {
-                debt.await_signal().await;
+                signalled.wait_for(Option::is_some).await.ok();
                 sleep(LEASE).await;
             };
             tokio::select! {
                 () = &mut confirmations => {}
                 () = signalled => {}
             }
-            work.and(confirmations.take_output().context("the program's last mark is not confirmed")?)
+            both(work, confirmations.take_output().unwrap_or(Err(anyhow!("the program's last mark is not confirmed"))))
         });
-        Ok(Program { answers, supervision })
-    }
-
-    pub fn answers(&self) -> Answers {
-        self.answers.clone()
+        Ok(Program { ledger, signal, supervision })
     }
 
     /// Waits until it has exited, and its answers are confirmed. Its input must be closed.
     pub async fn finish(self) -> Result<()> {
-        self.answers.set_awaited(true);
+        self.ledger.end();
         let outcome = self.supervision.await?;
-        let signal = self.answers.0.borrow().signal;
-        if let Some(signal) = signal {
+        if let Some(signal) = *self.signal.borrow() {
             outcome.as_ref().inspect_err(|error| say(&format!("{error:#}"))).ok();
             end_by(signal)?;
         }
         outcome?;
-        match self.answers.0.borrow().marks.front() {
+        match self.ledger.ask(|ledger| ledger.first_open().map(str::to_owned)) {
             Some(mark) => bail!("the program has exited without printing the mark {mark}"),
             None => Ok(()),
         }
     }
 }
 
-impl Answers {
-    pub fn owed(&self) -> usize {
-        self.0.borrow().marks.len()
-    }
-
-    pub fn first_owed(&self) -> Option<Place> {
-        self.0.borrow().marks.front()?.parse().ok()
-    }
-
-    /// Whether the program is to get no more lines.
-    pub fn is_over(&self) -> bool {
-        self.0.borrow().is_over
-    }
-
-    /// Before their lines are printed.
-    pub fn expect(&self, marks: Vec<String>) {
-        self.change(|debt| debt.marks.extend(marks));
-    }
-
-    /// The time limit also runs while a message waits behind a heartbeat, or is taken back and offered again.
-    pub fn set_awaited(&self, is_awaited: bool) {
-        self.change(|debt| debt.is_awaited = is_awaited);
-    }
-
-    /// Wakes nobody.
-    fn change(&self, change: impl FnOnce(&mut Debt)) {
-        self.0.send_if_modified(|debt| {
-            debt.since = debt.since.filter(|_| debt.is_due()).or_else(|| Some(Instant::now()));
-            change(debt);
-            false
-        });
-    }
-
-    /// The last lines have been taken back.
-    pub fn forget(&self, count: usize) {
-        self.0.send_modify(|debt| debt.marks.truncate(debt.marks.len().saturating_sub(count)));
-    }
-
-    pub async fn await_fewer_than(&self, count: usize) {
-        self.0.subscribe().wait_for(|debt| debt.is_over || debt.marks.len() < count).await.ok();
-    }
-
-    /// A mark answers for the lines before it too. Says whether it was owed.
-    fn settle(&self, mark: &str) -> bool {
-        self.0.send_if_modified(|debt| {
-            let Some(index) = debt.marks.iter().position(|owed| owed == mark) else { return false };
-            debt.marks.drain(..=index);
-            debt.since = Some(Instant::now());
-            true
-        })
-    }
-
-    fn end(&self) {
-        self.0.send_modify(|debt| debt.is_over = true);
-    }
-
-    async fn await_signal(&self) {
-        self.0.subscribe().wait_for(|debt| debt.signal.is_some()).await.ok();
-    }
-
-    /// Says what the program has not done for that long.
-    async fn await_overdue(&self, limit: Duration) -> String {
-        loop {
-            sleep(LIMIT_CHECK_GAP).await;
-            let debt = self.0.borrow();
-            if debt.is_due() && debt.since.is_some_and(|it| it.elapsed() > limit) {
-                return debt.marks.front().map_or("gone on".into(), |mark| format!("printed the mark {mark}"));
+impl Supervisor {
+    /// Ends only when nothing can be at work on a line any more, since that goes to a standby then.
+    async fn run(&self, mut warden: Child, done: watch::Sender<Option<Place>>) -> Result<()> {
+        let mut answering = pin!(self.take_marks(warden.stdout.take().expect("it is piped"), done).fuse());
+        let mut watching = pin!(self.watch_for_stops());
+        let mut outcome = tokio::select! {
+            never = &mut watching => match never {},
+            Err(error) = &mut answering => Err(error),
+            exit = await_exit(&mut warden) => exit,
+            error = self.await_overdue() => Err(error),
+        };
+        self.ledger.end();
+        if outcome.is_ok() && !answering.is_terminated() {
+            outcome = timeout(LAST_ANSWER_WAIT_MAX, &mut answering).await.unwrap_or(Ok(()));
+        }
+        if outcome.is_err() || self.ledger.ask(Ledger::may_be_working) {
+            tokio::select! {
+                never = &mut watching => match never {},
+                () = self.kill(&mut warden) => {}
+                // What it has done by then must not go to a standby.
+                never = (&mut answering).then(|_| std::future::pending::<Infallible>()) => match never {},
+            }
+            if !answering.is_terminated() {
+                timeout(LAST_ANSWER_WAIT_MAX, answering).await.ok();
             }
         }
+        outcome
     }
-}
 
-async fn supervise(
-    mut child: Child,
-    group: Pid,
-    answers: &Answers,
-    done: watch::Sender<Option<Place>>,
-    limit: Option<Duration>,
-) -> Result<()> {
-    let mut output = BufReader::new(child.stdout.take().expect("it is piped"));
-    let mut answering = pin!(async {
-        let mut line = Vec::new();
+    async fn take_marks(&self, output: ChildStdout, done: watch::Sender<Option<Place>>) -> Result<()> {
+        let (mut output, mut line) = (BufReader::new(output), Vec::new());
         while (&mut output).take(ANSWER_BYTES_MAX).read_until(b'\n', &mut line).await? > 0 {
             let mark = String::from_utf8_lossy(line.trim_ascii()).into_owned();
             if !mark.is_empty() {
                 let words =
                     "which is not the mark of a line that it has in hand; other output belongs on standard error";
-                ensure!(answers.settle(&mark), "the program has printed {mark:?}, {words}");
+                let is_owed = self.ledger.announce(|ledger| ledger.handle_mark(BootTime::now(), &mark));
+                ensure!(is_owed, "the program has printed {mark:?}, {words}");
                 done.send_replace(Some(mark.parse()?));
             }
             line.clear();
         }
-        answers.end();
+        self.ledger.end();
         Ok(())
-    });
-    let work = async {
-        let status = tokio::select! {
-            answered = &mut answering => answered.map(|()| child.wait())?.await?,
-            status = child.wait() => timeout(LAST_ANSWER_WAIT_MAX, answering).await.unwrap_or(Ok(())).and(Ok(status?))?,
-        };
-        ensure!(status.success(), "the program has failed ({status})");
-        Ok(())
-    };
-    let outcome = tokio::select! {
-        outcome = work => outcome,
-        Some(deed) = OptionFuture::from(limit.map(|limit| answers.await_overdue(limit))) => {
-            Err(anyhow::anyhow!("the program has not {deed} within `--time-limit`, and is killed"))
-        }
-    };
-    // Whatever it has started may still be at work on a line that goes to a standby now.
-    if outcome.is_err() || answers.owed() > 0 {
-        killpg(group, Signal::SIGKILL).ok();
     }
-    outcome
+
+    async fn await_overdue(&self) -> anyhow::Error {
+        while !self.ledger.ask(|ledger| ledger.is_overdue(BootTime::now())) {
+            sleep(LIMIT_CHECK_GAP).await;
+        }
+        let deed = self.ledger.ask(|ledger| ledger.first_open().map(|mark| format!("printed the mark {mark}")));
+        anyhow!("the program has not {} within `--time-limit`", deed.as_deref().unwrap_or("gone on"))
+    }
+
+    async fn watch_for_stops(&self) -> Infallible {
+        let mut was_stopped = false;
+        loop {
+            sleep(STOP_CHECK_GAP).await;
+            let is_late = self.ledger.ask(|ledger| ledger.delay(BootTime::now()) > STOP_CHECK_GAP / 2);
+            let is_stopped = is_late && self.family.is_stopped_at(&self.pipe);
+            self.ledger.announce(|ledger| ledger.handle_look(is_stopped));
+            if std::mem::replace(&mut was_stopped, is_stopped) != is_stopped {
+                say(match is_stopped {
+                    true if self.ledger.ask(Ledger::makes_way) => "the program is stopped, so a standby may take over",
+                    true => "the program is stopped",
+                    false => "the program goes on",
+                });
+            }
+        }
+    }
+
+    /// The warden is left to exit by itself, since it may have the terminal to give back.
+    async fn kill(&self, warden: &mut Child) {
+        let (began_at, mut hint) = (Instant::now(), Some("the program cannot be killed, so the read waits for it"));
+        loop {
+            warden.try_wait().ok();
+            let spared = id_of(warden).inspect(|&it| _ = kill_process(it, rustix::process::Signal::CONT));
+            if self.family.sweep(spared) && spared.is_none() {
+                return;
+            }
+            if began_at.elapsed() > DEATH_WAIT_MAX {
+                if !self.ledger.ask(Ledger::may_be_working) {
+                    return say("the program cannot be killed, but has no line in hand");
+                }
+                hint.take().inspect(|hint| say(hint));
+            }
+            sleep(SWEEP_GAP.max(began_at.elapsed() / 20).min(STOP_CHECK_GAP)).await;
+        }
+    }
+}
+
+async fn await_exit(warden: &mut Child) -> Result<()> {
+    let status = warden.wait().await?;
+    ensure!(status.code().is_some(), "the process that ends the program with this one has died ({status})");
+    ensure!(status.success(), "the program has failed ({status})");
+    Ok(())
+}
+
+fn id_of(child: &Child) -> Option<Pid> {
+    Pid::from_raw(child.id()?.try_into().ok()?)
 }
 
 /// Each confirmation takes a sync, so it is of the latest mark only.

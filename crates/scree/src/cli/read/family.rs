@@ -1,0 +1,87 @@
+//! All that the program of `--exec` has started, also what has left its process group, as `timeout` and `sudo` do.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use rustix::fs::Mode;
+use rustix::process::{
+    Pid, Signal, WaitOptions, getpid, kill_process, kill_process_group, set_child_subreaper, waitpid,
+};
+
+/// The children that this process gets from now on, and their descendants.
+pub struct Family {
+    strangers: Vec<Pid>,
+}
+
+impl Family {
+    /// An orphan then becomes this process's child, so none of them can slip away.
+    pub fn found() -> io::Result<Family> {
+        set_child_subreaper(Some(getpid()))?;
+        Ok(Family { strangers: children_of(getpid()) })
+    }
+
+    /// Parents come first.
+    pub fn members(&self) -> Vec<Pid> {
+        let mut members = children_of(getpid());
+        members.retain(|child| !self.strangers.contains(child));
+        let mut index = 0;
+        while let Some(&member) = members.get(index) {
+            members.extend(children_of(member));
+            index += 1;
+        }
+        members
+    }
+
+    /// Kills all that it may, and says whether none was left. Whoever `spared` is must be waited for by the caller.
+    ///
+    /// Parents and whole groups go first, or a script would take the death of one step for the cue to its next.
+    pub fn sweep(&self, spared: Option<Pid>) -> bool {
+        let members = Vec::from_iter(self.members().into_iter().filter(|&member| Some(member) != spared));
+        for &member in &members {
+            kill_process_group(member, Signal::KILL).ok();
+            kill_process(member, Signal::KILL).ok();
+        }
+        for &member in &members {
+            waitpid(Some(member), WaitOptions::NOHANG).ok();
+        }
+        members.is_empty()
+    }
+
+    /// Whether one that reads this pipe is stopped, by a signal or a debugger. Another user's is taken to read it.
+    pub fn is_stopped_at(&self, pipe: &Path) -> bool {
+        self.members().into_iter().any(|member| matches!(state_of(member), Some('T' | 't')) && reads(member, pipe))
+    }
+}
+
+pub fn children_of(parent: Pid) -> Vec<Pid> {
+    let parse = |word: &str| Pid::from_raw(word.parse().ok()?);
+    let entries = |path: &str| fs::read_dir(path).into_iter().flatten().flatten();
+    // Some small kernels are built without these lists.
+    if !Path::new("/proc/thread-self/children").exists() {
+        let all = entries("/proc").filter_map(|entry| parse(entry.file_name().to_str()?));
+        return all.filter(|&process| field_of(process, 1).and_then(|it| parse(&it)) == Some(parent)).collect();
+    }
+    let threads = entries(&format!("/proc/{}/task", parent.as_raw_pid()));
+    let lists: String = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+    lists.split_whitespace().filter_map(parse).collect()
+}
+
+pub fn state_of(process: Pid) -> Option<char> {
+    field_of(process, 0)?.chars().next()
+}
+
+/// Counted from the one after the name, which may have spaces.
+fn field_of(process: Pid, index: usize) -> Option<String> {
+    let stat = fs::read(format!("/proc/{}/stat", process.as_raw_pid())).ok()?;
+    String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(index).map(str::to_owned)
+}
+
+fn reads(process: Pid, pipe: &Path) -> bool {
+    let Ok(descriptors) = fs::read_dir(format!("/proc/{}/fd", process.as_raw_pid())) else { return true };
+    descriptors
+        .flatten()
+        .filter(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|it| it == pipe))
+        .any(|descriptor| descriptor.metadata().is_ok_and(|link| Mode::from_raw_mode(link.mode()).contains(Mode::RUSR)))
+}
