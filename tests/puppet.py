@@ -22,7 +22,7 @@ class Puppet:
         self.read: subprocess.Popen[bytes] = start(stack, [*words, "--exec", *program], **process)
         self.answers = stack.enter_context((folder / "answers").open("wb", buffering=0))
         self.pid = int((folder / "pid").read_text())
-        self.lines = stack.enter_context(Path(f"/proc/{self.pid}/fd/0").open("rb", buffering=0))
+        self.lines = stack.enter_context((Path("/proc") / str(self.pid) / "fd/0").open("rb", buffering=0))
 
     def take(self) -> bytes:
         """Gives the next line's mark."""

@@ -13,8 +13,8 @@ import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, await_noted_as_saved, eventually, run_scree, start
-from scree.scree_pb2 import ConfirmRequest, Mark, PollRequest, PollResponse, ReadRequest, ReadResponse
 from puppet import Puppet
+from scree.scree_pb2 import ConfirmRequest, Mark, PollRequest, PollResponse, ReadRequest, ReadResponse
 from test_connections import delay, line
 
 

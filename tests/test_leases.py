@@ -20,11 +20,13 @@ from test_handovers import PlainReader, await_listener, censor, first_position, 
 from test_pipelines import (
     EXCLUSIVE,
     await_line,
+    await_no_writer,
     await_words,
     child_of,
     command,
     follow,
     gateway,
+    open_pipe,
     puppet,
     send_commands_that_expire,
     standing,
@@ -130,7 +132,7 @@ def test_and_through_a_final_refusal(plant: PlainMesh, stack: ExitStack) -> None
     holder.answer(marks[-1])
     holder.answers.close()
     assert (holder.read.wait(PATIENCE_S), standing(plant).confirmed_through) == (1, len(marks))
-    assert f"position {len(marks) + 1}".encode() in holder.read.stderr.read()
+    assert len(marks) == 2 and b"positions 3 to 6 were saved, and are lost" in holder.read.stderr.read()
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -313,3 +315,43 @@ def test_a_program_may_ask_on_the_terminal_which_then_goes_back(plant: PlainMesh
 def test_a_refused_read_says_so_even_if_its_program_has_failed_too(plant: PlainMesh) -> None:
     read = run_scree(*command(plant, "--as", "nobody", "--marks", "--exec", "sh", "-c", "cat; exit 3")[1:])
     assert read.returncode == 1 and "has failed" in read.stderr and "the receiver refused" in read.stderr
+
+
+BEYOND_THE_PIPE = pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/beyond-the-pipe.md")
+
+
+@BEYOND_THE_PIPE
+def test_no_command_goes_stale_behind_a_filter(plant: PlainMesh, stack: ExitStack) -> None:
+    lines = start(stack, ["cat"], stdin=follow(stack, plant, "--json").stdout, stdout=subprocess.PIPE).stdout
+    send_commands_that_expire(plant, valid_for=10, count=1)
+    await_line(lines)
+    time.sleep(10.5)
+    assert json.loads(lines.readline())["stale"]
+
+
+@BEYOND_THE_PIPE
+def test_nor_in_the_pipe_of_a_read_that_is_killed_with_its_guard(plant: PlainMesh, stack: ExitStack) -> None:
+    read = follow(stack, plant)
+    send_commands_that_expire(plant, count=1)
+    await_line(read.stdout)
+    guard = child_of(read)
+    for sign in [signal.SIGSTOP, signal.SIGKILL]:
+        os.kill(guard, sign)
+        read.send_signal(sign)
+    assert read.stdout.read() == b""
+
+
+@BEYOND_THE_PIPE
+def test_a_take_back_leaves_another_programs_equal_line(plant: PlainMesh, stack: ExitStack) -> None:
+    lines, writing = open_pipe(stack)
+    read = start(stack, command(plant, "--follow", "--batch", "2"), stdout=writing)
+    send_commands_that_expire(plant, count=1)
+    await_line(lines)
+    read.send_signal(signal.SIGSTOP)
+    os.waitpid(read.pid, os.WUNTRACED)
+    lines.readline()
+    with writing:
+        writing.write(b"open\n")
+    read.kill()
+    await_no_writer(lines)
+    assert lines.read() == b"open\n"

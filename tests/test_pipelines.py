@@ -186,7 +186,8 @@ def test_a_slow_gateway_has_no_backlog_in_its_pipe_to_carry_out_beside_its_stand
     holder = puppet(stack, plant)
     for _ in range(4):
         time.sleep(0.5)
-        assert (lines := holder.lines.read(1 << 16)).count(b"\n") == 1
+        lines = holder.lines.read(1 << 16)
+        assert lines.count(b"\n") == 1
         holder.answer(lines.split()[0])
 
 
@@ -217,7 +218,8 @@ def test_one_that_reads_only_now_and_then_gets_a_whole_batch_however_it_has_come
     await_line(pipe)
     for count in [20, 10]:
         time.sleep(1)
-        assert len(lines := os.read(pipe, 1 << 16).splitlines()) == count
+        lines = os.read(pipe, 1 << 16).splitlines()
+        assert len(lines) == count
         if holder:
             holder.answer(lines[-1].split()[0])
 

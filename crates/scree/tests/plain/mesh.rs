@@ -175,6 +175,8 @@ impl Mesh {
     /// Runs in the mesh's folder. Clients are pointed at the mesh, unless they are given an address.
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_scree"));
+        // All the words after that are the program's.
+        let (arguments, program) = arguments.split_at(arguments.find("--exec ").unwrap_or(arguments.len()));
         command.current_dir(self.dir.path()).args(arguments.split_whitespace()).stdin(Stdio::null());
         match arguments.split(' ').next() {
             _ if arguments.contains("--to ") || arguments.contains("--at ") => &mut command,
@@ -182,6 +184,7 @@ impl Mesh {
             Some("read" | "confirm" | "reset-reader") => command.arg(format!("--at={}", self.apis("receiver"))),
             _ => &mut command,
         };
+        command.args(program.split_whitespace());
         command
     }
 

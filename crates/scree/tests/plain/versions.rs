@@ -13,7 +13,6 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::Stdio;
 use std::sync::Arc;
 
 use scree_base::{Incarnation, NodeId};
@@ -23,7 +22,7 @@ use scree_mesh::{Docket, Evidence};
 use scree_net::{Cookie, Preambles};
 
 use crate::groups::{RECEIVERS, SENDERS};
-use crate::mesh::{Mesh, NODES, Process, advised_order, lines, wait_until};
+use crate::mesh::{Mesh, NODES, advised_order, lines, wait_until};
 use crate::status::{await_noted_as_saved, checkpoint_position, segments};
 use crate::storage::replace_disk;
 
@@ -168,8 +167,7 @@ fn a_rollback_of_format_5_still_refuses_its_readers_and_one_reset_is_enough() {
         if is_lone {
             mesh.succeed("reset-reader scada", "");
             fs::write(mesh.path("act"), "tee printed | stdbuf -oL cut -f1").unwrap();
-            let at = mesh.api("receiver");
-            mesh.succeed(&format!("read --at {at} --as scada --exclusive --marks --exec sh act"), "");
+            mesh.succeed("read --as scada --exclusive --marks --exec sh act", "");
             let printed = fs::read_to_string(mesh.path("printed")).unwrap();
             assert!(printed.lines().map(|line| &line[..2]).eq(["5:", "6:", "7:", "8:"]), "{printed}");
         }

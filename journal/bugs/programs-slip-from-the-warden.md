@@ -1,0 +1,30 @@
+# A program that was said to be killed worked on beside the standby
+
+**Found by** an independent test that followed a review's leads. The ways out of the process group were known.
+
+## How it showed
+
+A program of another user overran `--time-limit`. The read said that it was killed and gave up the lease, and it acted after the standby.
+So did anything under `timeout` or `setsid`, and any program whose warden had been killed before the read.
+
+## Cause
+
+The read sent SIGKILL to one process group, and never looked at the outcome or at the warden.
+
+## Fix
+
+The warden is now the program's parent, and both it and the read adopt orphans. So whichever outlives the other can find every descendant. The read kills them,
+and keeps the lease and takes marks until none is left or no line is in hand. Children that the read had before the program are spared.
+
+## What is left
+
+If the read and the warden are killed together, or the read is killed and the program is another user's, nobody is left who could act.
+The parent-death signal reaches only one child. A namespace of process ids would end them all, but takes privileges, and breaks `sudo`. A service manager that kills the whole control group covers it, and so does the fencing token.
+
+## Test
+
+`test_a_program_that_cannot_be_killed...`, `test_no_helper_works_on_after_the_read` in `tests/test_leases.py`. They failed without the fix. The case `end_both` is expected to fail.
+
+## Cost
+
+A program that a signal has ended shows as the exit status 128 plus that signal, as in a shell.
