@@ -329,8 +329,7 @@ def test_a_displaced_gateway_that_gives_only_its_mark_skips_nothing(plant, stack
             plain.read_on(mark, 9)
 
 
-def lose_messages(plant, stack, words, meanwhile):
-    """Sends a long message for each word, and those that are DECAY then rot at both ends."""
+def test_a_standby_needs_nothing_that_was_confirmed_and_then_lost(plant, stack):
     ends = ["sender", "receiver"]
     for node in ends:
         kill(plant, node)
@@ -340,9 +339,12 @@ def lose_messages(plant, stack, words, meanwhile):
         plant.start(stack, node)
     await_listener(plant.sender_api)
     with scree.Producer(plant.sender_api, "desk") as producer:
-        for word in words:
+        for word in [b"DECAY"] * 4 + [b"sound"] * 8:
             producer.submit(word * 2000).position()
-    outcome = meanwhile()
+    with gateway(plant) as holder:
+        next(holder)
+        old_mark = holder.mark
+        holder.confirm("scada", [next(holder).position for _ in range(10)][-1])
 
     def sealed(node: str) -> bytes:
         return b"".join(file.read_bytes() for file in plant.path(node, "data").rglob("*.log"))
@@ -357,18 +359,6 @@ def lose_messages(plant, stack, words, meanwhile):
             file.unlink()
         plant.start(stack, node)
     await_listener(plant.receiver_api)
-    return outcome
-
-
-def test_a_standby_needs_nothing_that_was_confirmed_and_then_lost(plant, stack):
-    def confirm():
-        with gateway(plant) as holder:
-            next(holder)
-            old_mark = holder.mark
-            holder.confirm("scada", [next(holder).position for _ in range(10)][-1])
-        return old_mark
-
-    old_mark = lose_messages(plant, stack, [b"DECAY"] * 4 + [b"sound"] * 8, confirm)
     with scree.Reader(plant.receiver_api) as reader, pytest.raises(scree.Refused, match="DATA_LOSS"):
         next(reader)
     assert first_position(plant, after=old_mark) == 12

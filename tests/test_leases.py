@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -16,7 +17,8 @@ import pytest
 import scree
 from conftest import PATIENCE_S, PlainMesh, eventually, run_scree, start
 from puppet import Puppet
-from test_handovers import PlainReader, await_listener, censor, first_position, kill, lose_messages, send
+from scree.scree_pb2 import ReadResponse
+from test_handovers import PlainReader, await_listener, censor, first_position, kill, send
 from test_pipelines import (
     EXCLUSIVE,
     await_line,
@@ -124,15 +126,43 @@ def test_and_through_reads_that_fail_until_it_is_done(plant: PlainMesh, stack: E
     assert first_position(plant) == 2
 
 
-def test_and_through_a_final_refusal(plant: PlainMesh, stack: ExitStack) -> None:
-    lose_messages(plant, stack, [b"sound"] * 2 + [b"DECAY"] * 4 + [b"sound"] * 6, lambda: None)
-    holder = puppet(stack, plant, "--batch", "7", stderr=subprocess.PIPE)
-    marks = [line.split()[0] for line in holder.lines]
+def refuse_reads(stack: ExitStack, address: str) -> str:
+    """Gives the address of a proxy that refuses each read after its first messages."""
+    channel = stack.enter_context(grpc.insecure_channel(address))
+
+    def read(request: bytes, context: grpc.ServicerContext) -> Iterator[bytes]:
+        for response in channel.unary_stream("/scree.v1.Receiver/Read")(request):
+            yield response
+            if ReadResponse.FromString(response).messages:
+                context.abort(grpc.StatusCode.DATA_LOSS, "the next position is lost")
+
+    def passed_on(name: str) -> grpc.RpcMethodHandler:
+        call = channel.unary_unary(f"/scree.v1.Receiver/{name}")
+        return grpc.unary_unary_rpc_method_handler(lambda request, _: call(request))
+
+    handlers = {name: passed_on(name) for name in ["Confirm", "Poll"]}
+    server = grpc.server(ThreadPoolExecutor(8))
+    handlers["Read"] = grpc.unary_stream_rpc_method_handler(read)
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("scree.v1.Receiver", handlers)])
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    stack.callback(server.stop, None)
+    return f"127.0.0.1:{port}"
+
+
+@pytest.mark.parametrize("batch", ["1", "7"])
+def test_and_through_a_final_refusal(plant: PlainMesh, stack: ExitStack, batch: str) -> None:
+    """The refusal comes while the line is still in the pipe."""
+    send(plant, 1)
+    holder = Puppet(stack, refuse_reads(stack, plant.receiver_api), "--batch", batch, stderr=subprocess.PIPE)
+    await_line(holder.lines)
+    time.sleep(1)
+    mark = holder.take()
     assert_kept(plant)
-    holder.answer(marks[-1])
+    holder.answer(mark)
     holder.answers.close()
-    assert (holder.read.wait(PATIENCE_S), standing(plant).confirmed_through) == (1, len(marks))
-    assert len(marks) == 2 and b"positions 3 to 6 were saved, and are lost" in holder.read.stderr.read()
+    assert (holder.read.wait(PATIENCE_S), standing(plant).confirmed_through) == (1, 1)
+    assert b"the next position is lost" in holder.read.stderr.read()
 
 
 @pytest.mark.parametrize("restarts", [False, True])

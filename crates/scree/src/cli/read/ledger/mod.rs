@@ -70,6 +70,7 @@ struct Offer {
 }
 
 /// With the time at which it ceases to hold.
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages")]
 enum Content {
     Heartbeat(BootTime),
     Message(Message, Option<SystemTime>),
