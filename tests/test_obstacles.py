@@ -2,6 +2,8 @@
 
 import itertools
 import os
+import select
+import signal
 import socket
 import ssl
 import subprocess
@@ -12,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 import scree
-from conftest import PATIENCE_S, PlainMesh, eventually, run_scree, start
+from conftest import PATIENCE_S, PROGRAMS, PlainMesh, eventually, run_scree, start
 from either import PYTHON, RUST, assert_fails, both_clients
 from scree.scree_pb2 import ReadRequest, ReadResponse, Refusal, SubmitRequest, SubmitResponse
 from scripted import Scripted, head, message, saved, status, trailers
@@ -191,6 +193,33 @@ def test_a_deadline_counts_although_the_sender_is_catching_up(stack):
     del refusals[1:]
     assert send.wait(PATIENCE_S) == 0
     assert submitted(server)[-1].attributes[0].deadline_unix_us < (caught_up_at + 1) * 1e6
+
+
+@pytest.mark.parametrize("obstacle", ["outage", "pause"])
+def test_a_deadline_counts_while_its_line_waits_in_the_pipe(plant, stack, obstacle):
+    command = [PROGRAMS / "scree", "send", "--to", plant.sender_api, "--valid-for", "2"]
+    send = start(stack, command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+    assert b"sending" in send.stderr.readline()
+    held = plant.processes["r0"] if obstacle == "outage" else send
+    held.send_signal(signal.SIGSTOP)
+    os.waitpid(held.pid, os.WUNTRACED)
+    count = 0
+    while select.select([], [send.stdin], [], 2)[1]:
+        count += send.stdin.write(b"open\n" * 800) // 5
+    resumed_at = time.time()
+    held.send_signal(signal.SIGCONT)
+    send.stdin.close()
+    assert send.wait(PATIENCE_S) == 0
+    deadlines = [it.attributes.deadline_unix_us for it in scree.Reader(plant.receiver_api, stop_at_end=True)]
+    assert len(deadlines) == count and max(deadlines) < (resumed_at + 1.9) * 1e6
+
+
+@pytest.mark.parametrize("label", ["night shift", "$SHIFT", ""])
+def test_the_hint_to_resume_survives_a_shell(plant, label):
+    send = f"echo open | {PROGRAMS / 'scree'} send --to {plant.sender_api}"
+    first = subprocess.run(f"{send} --label '{label}'", shell=True, capture_output=True, text=True, check=True)
+    subprocess.run(f"{send} {first.stderr.split('`')[1]}", shell=True, check=True)
+    assert len(list(scree.Reader(plant.receiver_api, stop_at_end=True))) == 1
 
 
 def test_clients_prefer_the_endpoint_that_is_admitted(plant, stack, folder):

@@ -65,6 +65,11 @@ impl Lines {
         Ok(Some(Line { bytes, is_whole }))
     }
 
+    /// Those of the lines so far, and those that wait in the buffer.
+    pub fn read_bytes(&self) -> u64 {
+        self.bytes + self.input.buffer().len() as u64
+    }
+
     /// Whether the next line has come already.
     pub fn has_next(&self) -> bool {
         self.input.buffer().contains(&b'\n')

@@ -20,7 +20,7 @@ use super::scope::stream_name;
 use super::tls::TlsOptions;
 use super::{say, values};
 
-/// Once the sender has answered, input is read as it comes, since a deadline counts from then. Only this much may wait.
+/// Once the sender has answered, input is read as it comes. Only this much may wait.
 const READ_AHEAD_LINES_MAX: usize = 64 << 10;
 static READ_AHEAD_BYTES: Semaphore = Semaphore::const_new(16 << 20);
 
@@ -49,9 +49,9 @@ pub struct Send {
     #[arg(long, default_value = "send")]
     label: String,
     /// Finish a run that failed. Give it the same input again: what the sender already has is compared, and skipped
-    #[arg(long, value_name = "PRODUCER", conflicts_with = "label", value_parser = values::name)]
+    #[arg(long, value_name = "PRODUCER", conflicts_with = "label", allow_hyphen_values = true, value_parser = values::name)]
     resume: Option<String>,
-    /// Give each message a deadline, this long after its line was given. Readers are not to act on it later
+    /// Give each message a deadline, this long after its line entered the input. Readers are not to act on it later
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     valid_for: Option<Duration>,
     /// Give each message this key
@@ -81,19 +81,27 @@ struct Outdated;
 
 impl Send {
     pub async fn run(self) -> Result<()> {
-        let mut arrivals = Arrivals::default();
+        let arrivals = Arrivals::new();
+        tokio::select! {
+            biased;
+            never = arrivals.watch(), if self.valid_for.is_some() => match never {},
+            outcome = self.run_with(&arrivals) => outcome,
+        }
+    }
+
+    async fn run_with(&self, arrivals: &Arrivals) -> Result<()> {
         let name = self.resume.clone().unwrap_or_else(|| dated_name(&self.label));
-        match self.run_as(&name, &mut arrivals).await {
+        match self.run_as(&name, arrivals).await {
             Err(error) if error.is::<Outdated>() => {
                 say(&format!("{Outdated}, so this run takes a name that is kept for good"));
-                self.run_as(&name.replace('@', "-"), &mut arrivals).await
+                self.run_as(&name.replace('@', "-"), arrivals).await
             }
             outcome => outcome,
         }
     }
 
-    async fn run_as(&self, name: &str, arrivals: &mut Arrivals) -> Result<()> {
-        let channel = arrivals.during(self.tls.connect(&self.to, &self.stream)).await?;
+    async fn run_as(&self, name: &str, arrivals: &Arrivals) -> Result<()> {
+        let channel = self.tls.connect(&self.to, &self.stream).await?;
         let patience = Duration::from_secs(self.patience.into());
         let producer = match self.resume {
             Some(_) => Producer::resume_with_patience(channel, name.to_owned(), Default::default(), patience),
@@ -120,7 +128,7 @@ impl Send {
                 Some(ProducerError::Forgotten(_) | ProducerError::Conflict(_) | ProducerError::Unverifiable(_)) => {
                     error.context(saved)
                 }
-                _ => error.context(format!("{saved}; to go on, repeat with `--resume {name}`")),
+                _ => error.context(format!("{saved}; to go on, repeat with {}", resume_hint(name))),
             });
         }
         let saved = format!("saved {given} message{} as {name}", if given == 1 { "" } else { "s" });
@@ -130,7 +138,7 @@ impl Send {
         }
         match &self.receipt {
             Some(path) => scree_node::output::write_synced(path, &receipt).with_context(|| {
-                format!("cannot write {}; for the receipt, repeat with `--resume {name}`", path.display())
+                format!("cannot write {}; for the receipt, repeat with {}", path.display(), resume_hint(name))
             }),
             None => Ok(()),
         }
@@ -141,15 +149,15 @@ impl Send {
         &self,
         producer: Producer,
         name: &str,
-        arrivals: &mut Arrivals,
+        arrivals: &Arrivals,
         tickets: mpsc::UnboundedSender<Ticket>,
     ) -> Result<()> {
         // No input is used up for a name that the sender refuses.
         let mut progress = producer.progress();
-        let is_answered = arrivals.during(progress.wait_for(|progress| progress.skipped.is_some())).await.is_ok();
+        let is_answered = progress.wait_for(|progress| progress.skipped.is_some()).await.is_ok();
         if is_answered && self.resume.is_none() {
             // Before anything is sent, since not every end of a process leaves it time for last words.
-            say(&format!("sending; if this run is cut short, repeat it with `--resume {name}`"));
+            say(&format!("sending; if this run is cut short, repeat it with {}", resume_hint(name)));
         }
         let (drafts, input) = mpsc::channel(READ_AHEAD_LINES_MAX);
         let fed = tokio::select! {
@@ -163,7 +171,7 @@ impl Send {
     }
 
     /// It never ends.
-    async fn read_ahead(&self, arrivals: &mut Arrivals, drafts: mpsc::Sender<Drafted>) -> Result<()> {
+    async fn read_ahead(&self, arrivals: &Arrivals, drafts: mpsc::Sender<Drafted>) -> Result<()> {
         let mut lines = Lines::of_stdin();
         while let Some(next) = self.next_draft(&mut lines, arrivals).await.with_context(|| lines.place()).transpose() {
             let is_last = next.is_err();
@@ -202,7 +210,7 @@ impl Send {
     async fn next_draft(
         &self,
         lines: &mut Lines,
-        arrivals: &mut Arrivals,
+        arrivals: &Arrivals,
     ) -> Result<Option<(Draft, SemaphorePermit<'static>)>> {
         let Some(Line { bytes, is_whole }) = lines.next().await? else { return Ok(None) };
         ensure!(
@@ -210,10 +218,15 @@ impl Send {
             "it has no newline and may have been cut off, so it was left out; `--unterminated` sends such a line"
         );
         let payload = if self.files { read_file(Path::new(OsStr::from_bytes(&bytes))).await? } else { bytes };
-        let draft = self.draft(payload, arrivals.time_of(lines.bytes));
+        let draft = self.draft(payload, arrivals.time_of(lines.bytes, lines.read_bytes()));
         let room = READ_AHEAD_BYTES.acquire_many(draft.bytes() as u32).await?;
         Ok(Some((draft, room)))
     }
+}
+
+/// If a shell changed the name, all would be sent again under another.
+fn resume_hint(name: &str) -> String {
+    format!("`--resume {}`", shlex::try_quote(name).expect("no argument holds a NUL"))
 }
 
 fn header(text: &str) -> Result<(String, String)> {
