@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
@@ -56,6 +57,7 @@ def start_traced(stack, mesh, node):
 def test_a_unit_is_valid_and_hardened(folder, node, template):
     text = (UNITS / f"{template}@.service").read_text()
     (folder / f"{template}@.service").write_text(text.replace("/usr/local/bin", str(PROGRAMS)))
+    shutil.copy(UNITS / "scree-reloader@.service", folder)
     analyze("verify", f"{template}@{node}.service", units=folder)
     analyze("security", "--offline=true", f"--threshold={EXPOSURE_MAX}", f"{template}@{node}.service", units=folder)
 
@@ -98,6 +100,20 @@ def test_a_broken_file_fails_the_reload_of_a_unit_and_the_node_takes_the_rest(fo
     eventually(lambda: "the reload has failed in part" in log.read_text())
 
 
+def test_a_reload_fails_unless_the_node_has_taken_the_config_that_the_operator_sees(folder, stack):
+    mesh = PlainMesh(folder)
+    mesh.start(stack, "sender")
+    config, pid = mesh.path("sender", "config.toml"), str(mesh.processes["sender"].pid)
+    eventually(lambda: "serving" in mesh.path("sender", "log").read_text())
+    text = config.read_text()
+    (folder / "config.toml").write_text(text)
+    assert "reads another folder" in run_scree("reload", "--config", folder / "config.toml", "--pid", pid).stderr
+    config.write_text(text.replace("readers = []", 'readers = ["scada"]'))
+    assert "it takes a restart to change [endpoint.stream]" in (reload_unit(mesh, "sender") or "")
+    config.write_text(text)
+    assert reload_unit(mesh, "sender") is None
+
+
 def test_bash_completes_a_subcommand():
     script = run_scree("completions", "bash").stdout
     ask = "COMP_WORDS=(scree member rek); COMP_CWORD=2; _scree scree rek member; echo $COMPREPLY"
@@ -107,8 +123,22 @@ def test_bash_completes_a_subcommand():
 @pytest.mark.parametrize("template", sorted(set(INSTANCES.values())))
 def test_a_unit_runs_nothing_that_a_minimal_system_lacks(template):
     programs = re.findall(r"^Exec\w+=(\S+)", (UNITS / f"{template}@.service").read_text(), re.MULTILINE)
-    # `install` is in coreutils.
-    assert set(programs) <= {"/usr/local/bin/scree", "/bin/sh", "+/usr/bin/install"}
+    # The last two are in coreutils.
+    assert set(programs) <= {"/usr/local/bin/scree", "/bin/sh", "+/usr/bin/install", "-+/usr/bin/timeout"}
+
+
+def test_an_endpoints_unit_has_systemd_touch_no_disk_of_data():
+    unit = (UNITS / "scree-endpoint@.service").read_text()
+    named = re.findall(r"^(?:\w+Paths|\w+Directory|TemporaryFileSystem|RequiresMountsFor)=.*", unit, re.MULTILINE)
+    assert [line for line in named if not re.match(r"ConfigurationDirectory=|\w+=-?/etc/scree\S*$", line)] == []
+    assert "\nProtectSystem=strict" not in unit
+
+
+def test_a_relays_unit_shows_it_only_what_it_lists():
+    unit = (UNITS / "scree-relay@.service").read_text()
+    assert "\nTemporaryFileSystem=/:ro\n" in unit and "\nProtectSystem=strict" not in unit
+    shown = " ".join(re.findall(r"^Bind\w+=(.*)", unit, re.MULTILINE)).replace("-/", "/").split()
+    assert set(shown) <= {"/usr", "/lib", "/lib64", "/etc/ld.so.cache", "/etc/scree/%i"}
 
 
 def test_the_package_has_the_program_where_its_units_look_and_playbooks_that_take_a_plan(folder):

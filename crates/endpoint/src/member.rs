@@ -152,6 +152,7 @@ impl<R: Role> Parts<R> {
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
+                Ok(Gossip::Access(member, digest)) => self.watch.note_access(member, digest),
                 Ok(Gossip::Question(nonce, it)) => drop(tasks.spawn(self.watch.clone().answer(from, nonce, it))),
                 Ok(Gossip::Answer(nonce, answer)) => self.watch.handle_answer(nonce, answer),
                 Ok(Gossip::Trust(its)) => {
@@ -236,6 +237,7 @@ impl<R: Role> Parts<R> {
             let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());
             self.driver.inspect(|role, _| role.leadership().seated.set_fitness(fitness));
             self.watch.note_profile(self.node, profile.clone());
+            self.watch.tell_access(&profile);
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
             let Some((routes, silence)) = lead else {
                 comparison = Comparison::default();

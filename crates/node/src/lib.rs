@@ -31,6 +31,7 @@ pub mod process;
 pub mod published;
 pub mod publisher;
 pub mod reload;
+pub mod reload_answer;
 mod roll_call;
 mod standing;
 mod streams_config;

@@ -18,6 +18,7 @@ use scree_net::{Clock, Identity};
 use crate::courier::Courier;
 use crate::expiry::{DAY_S, Expiry};
 use crate::key_file::NodeKey;
+use crate::reload_answer::Asker;
 use crate::{Config, Standing, charter_file, input, issue_notes, key_file, key_notes, next_key, process, published};
 
 /// A charter that is due for renewal earns one line in the log a day.
@@ -203,8 +204,12 @@ impl Reloader {
             self.tell_if_informed();
             if process::take_hangup() {
                 warn_at = now;
-                if let Err(error) = self.reload() {
+                let (asker, reloaded) = (Asker::find(), self.reload());
+                if let Err(error) = &reloaded {
                     tracing::error!(serial = self.serial(), "the reload has failed in part: {error:#}");
+                }
+                if let Some(asker) = asker {
+                    asker.answer(&self.config.path, reloaded, &self.config.changes_needing_restart(&self.started_with));
                 }
             }
             if now >= warn_at {

@@ -37,6 +37,7 @@ pub(crate) struct Access(Mutex<State>);
 
 struct State {
     policy: Policy,
+    digest: String,
     passes: Vec<Weak<Pass>>,
 }
 
@@ -69,7 +70,7 @@ impl Pass {
 
 impl Access {
     pub fn new(policy: Policy) -> Access {
-        Access(Mutex::new(State { policy, passes: Vec::new() }))
+        Access(Mutex::new(State { digest: policy.digest(), policy, passes: Vec::new() }))
     }
 
     /// Connections stay, but for those of clients that the new policy would have turned away. What is revoked
@@ -77,6 +78,7 @@ impl Access {
     pub fn reload(&self, config: &TlsConfig) -> Result<()> {
         let (loaded, mut state) = (Policy::load(config), self.lock());
         let outcome = loaded.map(|policy| state.policy = policy).inspect_err(|_| state.policy.revoke(config));
+        state.digest = state.policy.digest();
         for pass in state.passes.iter().filter_map(Weak::upgrade) {
             if let Err(why) = state.policy.check(&pass.credential) {
                 tracing::warn!("cut off the client {}: {why}", pass.credential.name);
@@ -84,6 +86,11 @@ impl Access {
             }
         }
         outcome
+    }
+
+    /// Of whom it admits, for the members of a group to compare.
+    pub fn digest(&self) -> String {
+        self.lock().digest.clone()
     }
 
     /// Includes those of connected clients, who would otherwise find out at their next reconnection.

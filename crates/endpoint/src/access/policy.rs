@@ -1,5 +1,6 @@
 //! An endpoint's TLS files, and what it reads from a client's certificate.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -89,6 +90,12 @@ impl Policy {
             );
         }
         Ok(())
+    }
+
+    /// The same for all policies that have the same `revoked` and `client_ca`, in whatever order and spelling.
+    pub(super) fn digest(&self) -> String {
+        let authorities = BTreeSet::from_iter(self.authorities.iter().map(|authority| &authority[..]));
+        fingerprint(&scree_base::encode(&(BTreeSet::from_iter(&self.revoked), authorities)))
     }
 
     /// Adds those entries of the config's list that are well formed.

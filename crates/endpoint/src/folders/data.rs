@@ -19,7 +19,7 @@ use scree_node::membership::serials;
 use scree_node::{Config, anchor_place, folder, process};
 use scree_stream::{ANCHORED_FORMATS, FORMAT, OpenError};
 
-use super::upgrade;
+use super::{mounts, upgrade};
 
 /// Without such a mark, the files of a later version would be taken for damage, and be replaced.
 const FORMAT_PREFIX: &str = "format-";
@@ -52,7 +52,8 @@ pub fn lock_members_folders(config: &Config) -> Result<[Arc<dyn Disk>; 2]> {
 
 /// Opens a data folder for this process alone, unless it is a later version's.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
-    let folder = Folder::lock(path).context("cannot use the data folder")?.admitting(admit_if_empty);
+    let folder = ensure_disk_has_come(path).and_then(|()| Folder::lock(path));
+    let folder = folder.context("cannot use the data folder")?.admitting(admit_if_empty);
     check_format(&folder.list_unsealed().context("cannot list the data folder")?)?;
     Ok(Arc::new(folder))
 }
@@ -61,16 +62,27 @@ pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
 fn admit_if_empty(path: &Path) -> io::Result<()> {
     let kinds = fs::read_dir(path)?.map(|entry| entry?.file_type()).collect::<io::Result<Vec<_>>>()?;
     if kinds.iter().all(fs::FileType::is_dir) {
-        return Ok(());
+        return ensure_disk_has_come(path);
     }
     tracing::warn!("another data folder has come to {}, and this endpoint starts again on it", path.display());
     Err(io::Error::other(process::start_again()))
 }
 
+/// What lies beneath a late disk would pass for a lost one. A folder that an endpoint has used is taken wherever it is.
+fn ensure_disk_has_come(path: &Path) -> io::Result<()> {
+    let is_used = || folder::list(path).is_ok_and(|files| latest_format(&files).is_some());
+    mounts::ensure_mounted(path).or_else(|error| if is_used() { Ok(()) } else { Err(error) })
+}
+
+fn lock_anchor_at(path: &Path) -> Result<Folder> {
+    let folder = ensure_disk_has_come(path).and_then(|()| Folder::lock_lasting(path));
+    Ok(folder.context(UNUSABLE_ANCHOR)?.admitting(ensure_disk_has_come))
+}
+
 /// Opens the endpoint's anchor, and makes it ready for a data folder of an earlier format.
 pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Folder> {
     let (path, files) = (anchor_path(config)?, data.list_unsealed().context("cannot list the data folder")?);
-    let anchor = Folder::lock_lasting(&path).context(UNUSABLE_ANCHOR)?;
+    let anchor = lock_anchor_at(&path)?;
     upgrade::check_room(config, &path, is_earlier(&files))?;
     if is_earlier(&files) {
         upgrade::move_anchor(data, &anchor).with_context(|| format!("cannot move the anchor to {}", path.display()))?;
@@ -85,7 +97,7 @@ pub fn lock_members_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<
         return Ok(Arc::new(lock_anchor(config, data)?));
     }
     let path = anchor_path(config)?;
-    let anchor = Folder::lock_lasting(&path).context(UNUSABLE_ANCHOR)?;
+    let anchor = lock_anchor_at(&path)?;
     if latest_format(&files) == Some(UNANCHORED_MEMBERS_FORMAT) {
         upgrade::check_member_has_not_gone_back(data.clone(), &path)?.inspect(|marker| mark(&anchor, &[], marker));
     }
@@ -99,7 +111,7 @@ pub fn lock_used_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn
     if is_earlier(&files) && upgrade::has_anchor(&files) {
         bail!("the anchor is still in the data folder; start the endpoint once, which moves it");
     }
-    Ok(Arc::new(Folder::lock_lasting(&anchor_path(config)?).context(UNUSABLE_ANCHOR)?))
+    Ok(Arc::new(lock_anchor_at(&anchor_path(config)?)?))
 }
 
 /// Where the config says. Or else beside the data folder or the config, wherever there is one or one can be made.
@@ -165,6 +177,8 @@ pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     if real(&anchor)?.starts_with(real(data)?) {
         bail!("the anchor lies in the data folder, which it must outlast: move it, and set `anchor` in [endpoint]");
     }
+    ensure_disk_has_come(data).context("cannot use the data folder")?;
+    ensure_disk_has_come(&anchor).context(UNUSABLE_ANCHOR)?;
     folder::check(data).context("cannot use the data folder")?;
     folder::check(&anchor).context(UNUSABLE_ANCHOR)?;
     let files = folder::list(data)?;

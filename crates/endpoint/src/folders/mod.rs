@@ -2,6 +2,7 @@
 
 pub mod data;
 pub mod flush;
+mod mounts;
 pub mod rehearsal;
 pub mod room;
 pub mod shown_stop;

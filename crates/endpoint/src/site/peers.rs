@@ -47,6 +47,8 @@ pub enum Gossip {
     Informed(Trust),
     /// From the member that leads the site, to another that leads one of its further streams.
     Claim,
+    /// It goes ahead of each profile of `main`. See [`Profile::access`].
+    Access(NodeId, String),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -84,6 +86,10 @@ pub struct Profile {
     pub crawl_rate: Option<f32>,
     /// Those that are of this member alone.
     pub findings: Vec<Finding>,
+    /// A digest of its `revoked` and `client_ca`. It travels by itself, since a member of 0.6.0 would drop a profile
+    /// that had it.
+    #[borsh(skip)]
+    pub access: Option<String>,
 }
 
 impl Peers {

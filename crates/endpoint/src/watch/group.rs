@@ -43,6 +43,9 @@ pub struct Member {
     /// It knows of other streams than this member.
     #[serde(default)]
     pub has_other_streams: bool,
+    /// It has another `revoked` or `client_ca` than this member.
+    #[serde(default)]
+    pub has_other_access: bool,
     /// It lacks what was committed seconds ago.
     #[serde(default)]
     pub is_behind: bool,
@@ -84,6 +87,9 @@ impl Group {
                 silent_s: it.silent_for.map(|span| span.as_secs_f64()),
                 has_other_readers: has_readers && pair.is_some_and(|(its, own)| its.readers != own.readers),
                 has_other_streams: pair.is_some_and(|(its, own)| its.streams != own.streams),
+                has_other_access: pair
+                    .and_then(|(its, own)| its.access.as_ref().zip(own.access.as_ref()))
+                    .is_some_and(|(its, own)| its != own),
                 is_behind: profile.is_some_and(|profile| profile.synced_through < *due),
                 findings: profile.map(|profile| profile.findings.clone()).unwrap_or_default(),
             }

@@ -10,7 +10,7 @@ use crate::known_streams::DIFFER;
 
 /// Whether it is of the member that has it, and not of the group as that one sees it. Only it knows whom it hears.
 pub fn is_own(finding: &Finding) -> bool {
-    let of_group = ["no_leader", "group_waits", "readers_differ", DIFFER, "unconfirmed"];
+    let of_group = ["no_leader", "group_waits", "readers_differ", "revoked_differs", DIFFER, "unconfirmed"];
     finding.reason == "member_absent"
         || !finding.reason.starts_with("member_") && !of_group.contains(&finding.reason.as_str())
 }
@@ -27,6 +27,7 @@ impl Group {
             self.stranded_members(),
             self.other_readers(),
             self.other_streams(),
+            self.other_access(),
         ];
         all.into_iter().flatten().collect()
     }
@@ -123,6 +124,15 @@ impl Group {
         Some(warning(DIFFER, format!("This member knows of other streams than {names}. {remedy}")))
     }
 
+    fn other_access(&self) -> Option<Finding> {
+        let names = names(self.members.iter().filter(|it| it.has_other_access))?;
+        let words = format!(
+            "`revoked` or `client_ca` differs between this member and {names}, so a client that one refuses may get in \
+             once another leads. Make them the same, and reload."
+        );
+        Some(warning("revoked_differs", words))
+    }
+
     fn margin(&self) -> String {
         match self.may_fail {
             0 => "The next failure or restart stops this end.".to_owned(),
@@ -154,6 +164,7 @@ mod tests {
             hears_mesh: Some(true),
             has_other_readers: false,
             has_other_streams: false,
+            has_other_access: false,
             is_behind: false,
             findings: Vec::new(),
         };

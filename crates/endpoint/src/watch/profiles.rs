@@ -12,7 +12,7 @@ use super::findings::{PROBE_S_MAX, READ_S_MAX};
 use super::roll_call::Roll;
 use super::{Watch, members};
 use crate::driver::Role;
-use crate::site::peers::Profile;
+use crate::site::peers::{Gossip, Profile};
 
 /// A member that has not said more in that time may have a thread that hangs.
 const PROFILE_AGE_MAX: Duration = Duration::from_secs(3);
@@ -22,6 +22,8 @@ const COMMITTED_SAMPLES: usize = 4;
 #[derive(Default)]
 pub struct Profiles {
     latest: BTreeMap<NodeId, Heard>,
+    /// See [`Profile::access`].
+    access: BTreeMap<NodeId, String>,
     way: (Vec<Line>, Option<f32>, u32),
     /// The group's position at the last few samples, oldest first.
     committed: VecDeque<u64>,
@@ -53,7 +55,27 @@ impl<R: Role> Watch<R> {
             lines,
             crawl_rate,
             findings,
+            access: self.is_of_main().then(|| self.papers.access.as_ref().map(|it| it.digest()).unwrap_or_default()),
         }
+    }
+
+    /// Call it before that profile is sent.
+    pub fn tell_access(&self, own: &Profile) {
+        if let Some((peers, digest)) = self.peers.as_ref().zip(own.access.clone()) {
+            peers.gossip_to_all(&Gossip::Access(self.node, digest));
+        }
+    }
+
+    pub fn note_access(&self, member: NodeId, digest: String) {
+        if self.node.seats().any(|it| it == member) {
+            self.samples().profiles.access.insert(member, digest);
+        }
+    }
+
+    /// Adds what the member has told ahead of it.
+    pub(super) fn complete(&self, member: NodeId, profile: Profile) -> Profile {
+        let told = self.samples().profiles.access.get(&member).cloned();
+        Profile { access: told.or(profile.access), ..profile }
     }
 
     pub fn set_way(&self, lines: Vec<Line>, crawl_rate: Option<f32>, ability: u32) {
@@ -74,6 +96,7 @@ impl<R: Role> Watch<R> {
 
     pub fn note_profile(&self, member: NodeId, profile: Profile) {
         if let Some(&incarnation) = self.incarnations().get(&member) {
+            let profile = self.complete(member, profile);
             self.samples().profiles.latest.insert(member, Heard { profile, incarnation, at: Instant::now() });
         }
     }

@@ -37,7 +37,7 @@ impl<R: Role> Watch<R> {
         let mut profiles = BTreeMap::new();
         let others = self.ask_members(Question::Profile { term, due }, |answer| {
             if let Some(Answer::Profile(member, profile)) = answer {
-                profiles.insert(member, profile);
+                profiles.insert(member, self.complete(member, profile));
             }
             self.current_members().all(|it| it == self.node || profiles.contains_key(&it)).then_some(())
         });
@@ -75,7 +75,11 @@ impl<R: Role> Watch<R> {
         let answer = match question {
             Question::Profile { term, due } => {
                 let profile = timeout_at(Instant::now() + ROLL_WAIT_MAX, self.fresh_profile(term, due)).await;
-                profile.ok().flatten().map(|profile| Answer::Profile(self.node, profile))
+                profile
+                    .ok()
+                    .flatten()
+                    .inspect(|it| self.tell_access(it))
+                    .map(|profile| Answer::Profile(self.node, profile))
             }
             Question::Verdict if self.leads() => {
                 let mut findings = self.fresh_status().await.summary.findings;

@@ -29,6 +29,7 @@ mod publish;
 mod read;
 mod readers;
 mod reinstate;
+mod reload;
 mod salvage;
 mod scan;
 mod scope;
@@ -76,6 +77,8 @@ pub enum Command {
     Drain(drain::Drain),
     /// Put a new charter or key in a node's folder, if it fits and is not an old one
     Install(upkeep::Install),
+    /// Have a node reload its files, and fail unless it has taken them all
+    Reload(reload::Reload),
     /// Check a config or a topology, and count its paths
     Check(check::Check),
     /// Make the TLS certificates that say who may submit, read and look
@@ -150,6 +153,7 @@ impl Command {
             Command::Group(group) => group.run(),
             Command::Drain(drain) => drain.run(),
             Command::Install(install) => install.run(),
+            Command::Reload(reload) => reload.run(),
             Command::Check(check) => check.run(),
             Command::Access(access) => access.run(),
             Command::Sender(node) => node.run_endpoint(NodeId::SENDER),

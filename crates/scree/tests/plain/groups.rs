@@ -469,6 +469,35 @@ pub fn guard_members(mesh: &Mesh) {
 }
 
 #[test]
+fn members_that_admit_other_clients_are_reported_until_they_agree() {
+    let mut mesh = Mesh::init_with_members(3);
+    guard_members(&mesh);
+    mesh.start_groups();
+    let monitor = client(&mesh, "monitor", "--watch");
+    let (senders, admins) = (mesh.at(&SENDERS), mesh.at(&RECEIVERS));
+    let status = |at: &str| mesh.run(&format!("status {at} {monitor}"), "");
+    let reports = |at: &str, words| String::from_utf8_lossy(&status(at).stdout).contains(words);
+    let change = |member, change: &dyn Fn(&mut TlsConfig)| {
+        mesh.configure(member, |config| change(config.endpoint.as_mut().unwrap().tls.as_mut().unwrap()));
+        mesh.hang_up(member, "reloaded");
+    };
+    wait_until("all is well", || [&senders, &admins].iter().all(|at| status(at).status.success()));
+
+    change("receiver", &|tls| tls.revoked = vec!["0A".into(), "0b".into()]);
+    change("receiver.1", &|tls| tls.revoked = vec!["b".into(), "a".into(), "a".into()]);
+    wait_until("it warns", || reports(&admins, "`revoked` or `client_ca` differs"));
+    wait_until("the other end warns", || !status(&senders).status.success());
+    change("receiver.2", &|tls| tls.revoked = vec!["a".into(), "b".into()]);
+    wait_until("all is well", || status(&admins).status.success());
+
+    mesh.succeed("access init --dir other", "");
+    let both = ["pki/ca.crt", "other/ca.crt"].map(|file| std::fs::read_to_string(mesh.path(file)).unwrap());
+    std::fs::write(mesh.path("both.crt"), both.concat()).unwrap();
+    change("receiver.2", &|tls| tls.client_ca = mesh.path("both.crt"));
+    wait_until("it warns", || reports(&admins, "`revoked` or `client_ca` differs"));
+}
+
+#[test]
 fn every_member_asks_for_certificates_and_rights() {
     let mut mesh = Mesh::init_with_members(3);
     guard_members(&mesh);

@@ -10,5 +10,5 @@ scree_mesh: "{{ inventory_dir }}/mesh"
 scree_pki: "{{ inventory_dir }}/pki"
 # With .crt and .key, for asking such an end's status during an upgrade.
 scree_operator: "{{ scree_pki }}/operator"
-# An upgrade stops if the status has not been good after so many tries, two seconds apart.
+# A playbook stops if a node is not up, or the status not good, after so many tries, two seconds apart.
 scree_status_retries: 60

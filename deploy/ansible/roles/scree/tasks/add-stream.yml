@@ -1,7 +1,7 @@
 - name: See that the offline CA has signed it
   ansible.builtin.assert:
     that: stream | default('') in scree_streams
-    fail_msg: "Name one of the streams in {{ scree_source }}/config.toml with -e stream=NAME: {{ scree_streams | join(', ') or 'it has none' }}"
+    fail_msg: "Name one of the streams in {{ scree_declared }}/config.toml with -e stream=NAME: {{ scree_streams | join(', ') or 'it has none' }}"
     quiet: true
 
 # The new one cannot be well before both sites have it.

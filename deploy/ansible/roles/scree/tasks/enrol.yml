@@ -9,6 +9,10 @@
   diff: false
   when: scree_has_tls
 
+- name: Learn whom the endpoint is to refuse
+  ansible.builtin.include_tasks: access.yml
+  when: scree_has_tls
+
 - name: Make the endpoint's folders
   ansible.builtin.command:
     argv: [install, -d, -o, scree, -g, scree, -m, "700", "{{ scree_chosen_data }}", "{{ scree_data }}.anchor"]
@@ -24,6 +28,9 @@
   vars: {scree_main_data: "{{ scree_chosen_data }}"}
   loop: "{{ scree_streams }}"
   loop_control: {loop_var: scree_stream}
+
+- name: Note that the node is yet to be started
+  ansible.builtin.copy: {content: "", dest: "{{ scree_unstarted }}", mode: "644"}
 
 # It marks the node as enrolled, and so is not put in place unless all else is right.
 - name: Copy the config

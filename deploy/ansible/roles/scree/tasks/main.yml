@@ -13,6 +13,19 @@
   ansible.builtin.include_tasks: enrol.yml
   when: not scree_installed.stat.exists and scree_source is directory
 
+- name: Look whether it has ever been started
+  ansible.builtin.stat: {path: "{{ scree_unstarted }}"}
+  register: scree_is_new
+
+# Only once. Whoever has stopped it since may count on that, as in an evacuation or after an excuse.
 - name: Start the node
-  ansible.builtin.systemd: {name: "{{ scree_unit }}", enabled: true, state: started}
+  when: scree_is_new.stat.exists
+  block:
+    - name: Start its unit
+      ansible.builtin.systemd: {name: "{{ scree_unit }}", enabled: true, state: started}
+    - name: Note that
+      ansible.builtin.file: {path: "{{ scree_unstarted }}", state: absent}
+
+- name: See that it stays up
+  ansible.builtin.import_tasks: running.yml
   when: scree_installed.stat.exists or scree_source is directory

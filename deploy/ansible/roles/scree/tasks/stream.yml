@@ -1,6 +1,6 @@
 # Brings the files of `scree_stream`. Its folder lies in `scree_main_data`, unless its section names another.
 - name: Copy the stream's declaration
-  ansible.builtin.copy: {src: "{{ scree_source }}/{{ scree_stream }}.stream", dest: "{{ scree_folder }}/", owner: scree, mode: "600"}
+  ansible.builtin.copy: {src: "{{ scree_declared }}/{{ scree_stream }}.stream", dest: "{{ scree_folder }}/", owner: scree, mode: "600"}
   diff: false
 
 - name: Make the folders that its section names

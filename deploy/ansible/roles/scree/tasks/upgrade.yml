@@ -18,14 +18,9 @@
       changed_when: false
     - name: Restart the node
       ansible.builtin.systemd: {name: "{{ scree_unit }}", state: restarted}
-    - name: Read its config
-      ansible.builtin.slurp: {src: "{{ scree_config }}"}
-      register: scree_own
-    - name: Wait until the relay listens
-      vars:
-        address: "{{ scree_own.content | b64decode | regex_findall(scree_address_pattern % 'listen') | first | list }}"
-      ansible.builtin.wait_for: {host: "{{ address[0].strip('[]') }}", port: "{{ address[1] }}", timeout: 60}
-      when: scree_is_relay
+
+- name: See that it stays up
+  ansible.builtin.import_tasks: running.yml
 
 - name: Wait until all is well again
   ansible.builtin.import_tasks: wait.yml
