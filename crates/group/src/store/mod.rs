@@ -68,7 +68,12 @@ pub trait Hooks {
         Ok(())
     }
 
-    /// A snapshot has been stored that the segments may not lead to. Further batches are those of a new writer.
+    /// A snapshot is about to be stored that the segments may not lead to. Those up to its position are not cut.
+    fn replacing(&self, _: &Snapshot) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// That snapshot has been stored. Further batches are those of a new writer.
     fn replaced(&self, _: &Snapshot) -> io::Result<()> {
         Ok(())
     }
@@ -389,11 +394,13 @@ impl Store {
             // The batches lead to the adoption, so they go last. Until they have, its entry tells a start to cut them.
             Step::Adopt { version, snapshot } => {
                 head().sync(0)?;
+                hooks.replacing(snapshot)?;
                 self.store_snapshot(*version, snapshot)?;
                 self.cut_segments(snapshot.point.position, cut_for_adoption(snapshot.point))?;
                 self.begin_history(snapshot, hooks)?;
             }
             Step::Install { version, snapshot } => {
+                hooks.replacing(snapshot)?;
                 self.cut_segments(snapshot.point.position, Cut::Doubtful)?;
                 self.sync_register()?;
                 self.store_snapshot(*version, snapshot)?;

@@ -105,7 +105,12 @@ impl fmt::Display for Shown {
             Release::Accepted => "the accepted messages",
             Release::Saved => "the saved messages",
         };
-        write!(formatter, "give up {what} after position {kept_through} that neither end holds")
+        write!(formatter, "give up {what} after position {kept_through} that neither end holds")?;
+        // That position is the stream's, and the sender's own history can have parted from it earlier.
+        match release {
+            Release::Accepted => write!(formatter, ", and earlier ones whose positions have gone to other messages"),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -198,5 +203,17 @@ impl Overrule {
                 .map(|anchor| loss.filter(|it| anchor <= it.generation).map_or(Release::Nothing, |it| it.release)),
             pairing,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overrule_of_accepted_messages_names_those_that_were_replaced() {
+        let loss = Loss { generation: Generation::default(), kept_through: 11, release: Release::Accepted };
+        let words = Shown::Loss(loss).to_string();
+        assert!(words.contains("after position 11") && words.contains("earlier ones"), "{words}");
     }
 }

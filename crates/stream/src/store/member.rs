@@ -17,6 +17,7 @@ use super::extents::VerifiedExtents;
 use super::legacy::registers as legacy;
 use super::member_anchor::MemberAnchor;
 use super::memory::{Memory, gone_through};
+use super::replaced::keep_replaced;
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
 use super::{Head, OpenError, Recovered, Store, check_streams, decode_state, growth, invalid, lock};
@@ -28,6 +29,7 @@ use crate::recovery::base::Base;
 use crate::recovery::reach::GroupReach;
 
 pub struct MemberFiles {
+    role: Role,
     pub group: scree_group::Store,
     base: Mutex<Arc<Base>>,
     anchor: Option<Mutex<MemberAnchor>>,
@@ -35,6 +37,7 @@ pub struct MemberFiles {
 
 /// Keeps the rest of the folder in step with one job of the group's.
 struct InStep<'a> {
+    role: Role,
     store: &'a Store,
     base: &'a Mutex<Arc<Base>>,
     anchor: Option<&'a Mutex<MemberAnchor>>,
@@ -103,7 +106,7 @@ impl Store {
         let backfiller = Backfiller::of_member(role, retention, log.held().without(&memory.damaged()), base.clone());
         let chores = Chores::new(role, &log, settings, memory, Ages::open(disk.clone(), position)?);
         let (head, reserve) = (
-            Head::Member(MemberFiles { group, base: base.into(), anchor }.into()),
+            Head::Member(MemberFiles { role, group, base: base.into(), anchor }.into()),
             Reserve::of_member(disk, role, settings),
         );
         Ok((Store::new(log, head, Arc::new(extents.into()), reserve, chores), recovered, backfiller))
@@ -137,8 +140,10 @@ impl MemberFiles {
         let mut chores = job.replaces_state().then(|| lock(&store.0.chores));
         chores.iter_mut().for_each(|chores| chores.suspend());
         store.note_appended(job.batch_bytes());
-        self.group
-            .run_with(job, &InStep { store, base: &self.base, anchor: self.anchor.as_ref(), chores: chores.into() })
+        self.group.run_with(
+            job,
+            &InStep { role: self.role, store, base: &self.base, anchor: self.anchor.as_ref(), chores: chores.into() },
+        )
     }
 }
 
@@ -150,6 +155,12 @@ impl Hooks for InStep<'_> {
         let kept = lock(&self.store.0.extents).keep_compacted(&checkpoint);
         *lock(self.base) = Base::of(Some(&checkpoint)).into();
         kept
+    }
+
+    fn replacing(&self, snapshot: &Snapshot) -> io::Result<()> {
+        let Some(later) = checkpoint_in(snapshot)?.filter(|_| self.role == Role::Sender) else { return Ok(()) };
+        let base = lock(self.base).tip();
+        keep_replaced(self.store.log(), base, &later)
     }
 
     fn replaced(&self, snapshot: &Snapshot) -> io::Result<()> {

@@ -6,6 +6,7 @@ use scree_stream::salvage::Fate;
 use scree_trial::Salvager;
 
 use crate::deposed::waive_bookmarks;
+use crate::disks::{backups, restore};
 use crate::*;
 
 fn assert_gets_in_once(world: &mut World, read: impl Fn(&World) -> Salvager) {
@@ -84,5 +85,38 @@ fn what_an_excused_member_has_accepted_is_kept_and_gets_in() {
         recover(world);
         assert_eq!(world.senders.hosts[first].report().unwrap().set_aside.positions(), 1, "{keep_bytes:?}");
         assert_gets_in_once(world, |world| Salvager::of_set_aside(&world.senders.hosts[first].disk));
+    }
+}
+
+/// The stream has gone on from empty folders, past the message's position. A member may also return late.
+#[test]
+fn what_a_returning_group_has_accepted_is_kept_and_gets_in() {
+    for (keep_bytes, is_one_late) in [(None, false), (Some(1), false), (None, true)] {
+        let settings = Settings { segment_bytes: 1 << 12, keep_bytes, ..Settings::default() };
+        let world = &mut World::new(1, [3, 1], settings, 2);
+        world.twins.guests.push(GUEST);
+        settle(world);
+        recover(world);
+        accept_unsaved(world);
+        world.run_for(SECOND).unwrap();
+        let folders = backups::<Sender>(world);
+        restore::<Sender>(world, &vec![SimDisk::default(); 3]);
+        world.forward.forget();
+        recover(world);
+        restore::<Sender>(world, &folders);
+        if is_one_late {
+            world.senders.isolate(&[2]);
+            world.start_all();
+            world.run_for(3 * SECOND).unwrap();
+            (0..2).for_each(|seat| _ = world.senders.with_member(world.now, seat, |member| member.excuse(2).unwrap()));
+            (0..10).for_each(|_| work(world));
+        }
+        for _ in 0..10 {
+            recover(world);
+            world.run_for(SECOND).unwrap();
+        }
+        let set_aside = [0, 1, 2].map(|seat| world.senders.hosts[seat].report().unwrap().set_aside.positions());
+        assert_eq!(set_aside, [1; 3], "{keep_bytes:?}, {is_one_late}");
+        assert_gets_in_once(world, |world| Salvager::of_set_aside(&world.senders.hosts[2].disk));
     }
 }
