@@ -1,14 +1,16 @@
 """Only an operator moves a consumer group backwards or over a gap."""
 
 import json
+import shutil
 import signal
 import zlib
-from contextlib import closing
+from contextlib import ExitStack, closing
+from pathlib import Path
 
 import pytest
 from confluent_kafka import OFFSET_END, Consumer, KafkaError, KafkaException, TopicPartition
 from conftest import PATIENCE_S, eventually, run_scree
-from kafka_site import ADMIN, ENDS, KAFKA, QUICK, TOPIC, Site, batch, partition, text
+from kafka_site import ADMIN, API, ENDS, KAFKA, QUICK, TOPIC, Site, batch, partition, text
 from test_kafka_clients import await_leader, take
 from test_kafka_protocol import EARLIEST, LATEST, PASSING, PRUNING, REFUSED, fill, settled
 
@@ -237,3 +239,82 @@ def test_an_offset_is_told_though_the_senders_answer_outlasts_each_question(stac
     assert receiver.commit("other", 1) == 0
     site.processes["sender"].send_signal(signal.SIGSTOP)
     assert receiver.committed("scada") == (0, 3)
+
+
+def test_a_named_groups_place_is_its_confirmation_whoever_has_given_that(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder, stream={"readers": ["scada"]})
+    fill(site, 10)
+    receiver, api = site.bare("receiver"), ["--at", site.address("receiver", API), "--as", "scada"]
+    assert [settled(receiver.committed, "scada"), receiver.commit("scada", 3)] == [(0, 0), 0]
+    run_scree("confirm", *api, "5").check_returncode()
+    assert receiver.committed("scada") == (0, 5)
+    site.offsets("--set", "scada", "--to", "8")
+    assert len(run_scree("read", *api, "--from", "now").stdout.splitlines()) == 2
+
+
+def test_no_commit_is_acknowledged_whose_confirmation_is_refused(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder, stream={"readers": ["scada"]})
+    fill(site, 10)
+    receiver = site.bare("receiver")
+    assert receiver.commit("scada", 3) == 0
+    assert "reset-reader" in run_scree("confirm", "--at", site.address("receiver", API), "--as", "scada", "99").stderr
+    assert receiver.commit("scada", 5) == KafkaError.GROUP_AUTHORIZATION_FAILED
+
+
+def test_after_a_rollback_a_named_group_commits_only_what_was_read_since(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder, stream={"readers": ["scada"]})
+    fill(site, 5)
+    site.copy_data("data", "backup")
+    fill(site, 5)
+    site.roll_back("backup")
+    fill(site, 10)
+    assert "--allow-plain-clients" in site.offsets("--set", "scada", "--to", "5")
+    receiver = site.bare("receiver")
+    assert [receiver.commit("scada", 10), receiver.committed("scada")] == [REFUSED[0], (0, 5)]
+    assert receiver.fetch(5)[2]
+    assert receiver.commit("scada", 8) == 0
+    status = run_scree("status", "--json", "--at", site.address("receiver", ADMIN)).stdout
+    assert json.loads(status)["confirmed_through"] == 8
+
+
+@pytest.mark.parametrize(("stop", "place"), [(signal.SIGTERM, (0, 6)), (signal.SIGKILL, REFUSED)])
+def test_a_named_group_keeps_its_place_in_a_planned_move_and_in_no_other(
+    stack: ExitStack, folder: Path, stop: signal.Signals, place: tuple[int, int]
+) -> None:
+    site = Site(stack, folder, stream={"readers": ["scada"]})
+    fill(site, 10)
+    assert [site.bare("receiver").commit(group, 6) for group in ["scada", "other"]] == [0, 0]
+    site.processes["receiver"].send_signal(stop)
+    site.processes["receiver"].wait()
+    for name in ["data", "config.anchor"]:
+        shutil.rmtree(folder / "receiver" / name)
+    (folder / "receiver/node.key").unlink()
+    (folder / "new.pub").write_text(run_scree("keygen", folder / "receiver/node.key").stdout)
+    run_scree("member", "--dir", folder, "replace", "receiver", "--key", folder / "new.pub").check_returncode()
+    site.start("receiver")
+    run_scree("publish", folder / "membership", "--at", site.address("sender", ADMIN))
+    receiver = site.bare("receiver")
+    assert [settled(receiver.committed, group) for group in ["scada", "other"]] == [place, REFUSED]
+
+
+def test_no_end_is_told_that_the_sender_has_not_confirmed_to_this_consumer(stack: ExitStack, folder: Path) -> None:
+    """A receiver that is cut off may have been replaced."""
+    site = Site(stack, folder)
+    fill(site, 5)
+    earlier = site.bare("receiver")
+    eventually(lambda: earlier.fetch(5, wait_ms=100)[1] == 5)
+    site.kill("r0")
+    later = site.bare("receiver")
+    assert {later.fetch(5, wait_ms=500)[1] for _ in range(5)} == {-1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/kafka-reads-nothing-without-a-sender.md")
+def test_a_consumer_with_assign_is_served_by_a_receiver_that_has_restarted_without_a_sender(
+    stack: ExitStack, folder: Path
+) -> None:
+    site = Site(stack, folder)
+    fill(site, 5)
+    for node in ENDS:
+        site.kill(node)
+    site.start("receiver")
+    assert site.bare("receiver").fetch(0, wait_ms=3000)[2]

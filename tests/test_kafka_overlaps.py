@@ -92,6 +92,32 @@ def test_a_send_that_has_slept_through_an_unseen_outage_is_not_overtaken(
         assert (answers, attempt(second, own, 1, [b"b"]), stream(site)) == ([AGAIN] * 5, FENCED, ["a"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/kafkajs-retry-reorders-records.md")
+def test_a_send_that_sleeps_through_the_probe_is_not_overtaken(stack: ExitStack, folder: Path) -> None:
+    """A proxy has lost the first attempt at "b". Its number goes to "c", and "b" wakes only after that is saved."""
+    site = Site(stack, folder)
+    first, second = site.bare("sender"), site.bare("sender")
+    own = first.new_id()
+    attempt(first, own, 0, [b"a"])
+    insist(second, own, 1, [b"c"])
+    insist(second, own, 2, [b"b"])
+    assert stream(site) != ["a", "c", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/kafkajs-retry-reorders-records.md")
+def test_a_chained_producer_with_the_default_pauses_goes_on_soon_after_a_reconnection(
+    stack: ExitStack, folder: Path
+) -> None:
+    """Its id is a minute old. On a busy machine its pauses only grow, and the probe with them."""
+    site, answers = Site(stack, folder), []
+    fill(site, 1)
+    own, second = site.bare("sender").new_id() - (60 << 30), site.bare("sender")
+    for pause in [0, 0.3, 0.6, 1.2, 2.4]:
+        time.sleep(pause)
+        answers.append(attempt(second, own, 0, [b"a"]))
+    assert answers[-1] == 0
+
+
 def test_no_other_send_gets_the_number_of_one_that_is_to_come_again(stack, folder):
     site = Site(stack, folder)
     fill(site, 1)

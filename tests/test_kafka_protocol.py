@@ -9,7 +9,7 @@ import socket
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import cramjam
@@ -24,7 +24,7 @@ EARLIEST, LATEST = -2, -1
 METADATA = 3
 PRUNING = {"segment_bytes": 16 << 10, "keep_bytes": 16 << 10}
 REFUSED = (KafkaError.GROUP_AUTHORIZATION_FAILED, -1)
-PASSING = [KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_LOAD_IN_PROGRESS, KafkaError.OFFSET_NOT_AVAILABLE]
+PASSING = [KafkaError.NOT_COORDINATOR, KafkaError.COORDINATOR_LOAD_IN_PROGRESS, KafkaError.NETWORK_EXCEPTION]
 
 
 def fill(site, count, size=1, node="sender"):
@@ -451,3 +451,33 @@ def test_every_version_of_kafka_2_3_is_served_to_a_client_that_does_not_ask(stac
         answers = b"\0\0\0\2" + leavers[0] + bytes(2) + leavers[1] + KafkaError.UNKNOWN_MEMBER_ID.to_bytes(2)
         assert receiver.answer() == bytes(6) + (answers if version == 3 else b"")
         assert receiver.leave("scada", receiver.member) == KafkaError.UNKNOWN_MEMBER_ID
+
+
+def test_a_producer_is_fenced_once_its_retries_show_that_a_gap_will_stay(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder)
+    fill(site, 1)
+    sender, again = site.bare("sender"), KafkaError.NOT_ENOUGH_REPLICAS
+    own = sender.new_id()
+    errors = [sender.produce(batch(own, sequence, [b"x"]))[0] for sequence in [2, 3, 0, 2, 3, 1, 2, 4, 5, 4]]
+    assert errors == [again, again, 0, again, again, 0, 0, again, again, KafkaError.PRODUCER_FENCED]
+
+
+def test_a_batch_that_waits_for_room_is_dropped_with_its_connection(stack: ExitStack, folder: Path) -> None:
+    """It would land behind what the program sends in its next run."""
+    site = Site(stack, folder, stream={"window_messages": 4})
+    fill(site, 1)
+    site.kill("r0")
+    filler, gone = site.bare("sender"), site.bare("sender")
+    filler.offer(batch(filler.new_id(), 0, [b"other"] * 4))
+    status = ["status", "--json", "--at", site.address("sender", ADMIN)]
+    eventually(lambda: json.loads(run_scree(*status).stdout)["synced_through"] == 5)
+    gone.offer(batch(gone.new_id(), 0, [b"open"]))
+    eventually(lambda: "window_full" in run_scree(*status).stdout)
+    gone.connection.shutdown(socket.SHUT_WR)
+    assert gone.answers.read() == b""
+    site.start("r0")
+    assert filler.receipt() == (0, 1)
+    for _ in range(20):
+        fill(site, 1)
+        time.sleep(0.02)
+    assert "open" not in run_scree("read", "--at", site.address("receiver", API)).stdout

@@ -13,7 +13,7 @@ import scree
 from confluent_kafka import OFFSET_END, KafkaError, TopicPartition
 from conftest import PATIENCE_S, eventually, issue, run_scree
 from kafka_site import KAFKA, TOPIC, Bare, Site, batch, sized, text
-from test_kafka_clients import await_leader
+from test_kafka_clients import await_leader, take
 from test_kafka_protocol import EARLIEST, LATEST, PASSING, REFUSED, fill, settled
 
 LIST_OFFSETS = b"\0\2"
@@ -327,7 +327,12 @@ def delay_first_question(site, asked, release):
     threading.Thread(target=accept, daemon=True).start()
 
 
-@pytest.mark.parametrize("delay_s", [2.5, PATIENCE_S])
+LATE_END = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/librdkafka-restarts-a-partition-after-a-late-end.md"
+)
+
+
+@pytest.mark.parametrize("delay_s", [2.5, pytest.param(PATIENCE_S, marks=LATE_END)])
 def test_a_group_stays_where_it_has_committed_if_another_joins_while_librdkafkas_question_is_on_the_way(site, delay_s):
     """The partition goes to the lower name, which reads all, commits and leaves.
 
@@ -358,8 +363,49 @@ def test_a_group_stays_where_it_has_committed_if_another_joins_while_librdkafkas
     release.set()
     consume(PATIENCE_S, lambda: len(assignments) == 3)
     consume(2)
-    assert offsets == [0, 1, 2, 3, 4] or (delay_s == PATIENCE_S and offsets == [0, 1, 2, 3, 4] * 2)
+    assert offsets == [0, 1, 2, 3, 4]
     assert (list(map(len, assignments)), site.bare("receiver").committed("scada")) == ([1, 0, 1], (0, 5))
+
+
+def test_a_group_in_readers_never_asks_for_an_end(stack: ExitStack, folder: Path) -> None:
+    """So it skips nothing, whatever its `auto.offset.reset` and its `client.id`, and no late answer can move it."""
+    site, asked, release = Site(stack, folder, stream={"readers": ["desk"]}), threading.Event(), threading.Event()
+    fill(site, 5)
+    delay_first_question(site, asked, release)
+    for count in [5, 10]:
+        with site.consumer("desk", {"auto.offset.reset": "latest"}) as consumer:
+            assert [it.offset() for it in take(consumer, count)] == list(range(count))
+        fill(site, 5)
+    assert not asked.is_set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-kafka-groups-are-refused-needlessly.md")
+def test_any_other_group_goes_on_where_it_began_under_a_default_client_id(site: Site) -> None:
+    member = join(site)
+    member.committed("scada")
+    begin(site, EARLIEST)
+    assert next_start(site, member) == (0, 0)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_new_group_that_an_outage_holds_up_begins_where_it_first_called(site: Site, is_restarted: bool) -> None:
+    site.kill("r0")
+    if is_restarted:
+        site.kill("receiver")
+        site.start("receiver")
+    member = site.bare("receiver")
+    member.offer_join("scada")
+    assert (member.sync("scada") or member.committed("scada")[0]) in PASSING
+    sender = site.bare("sender")
+    sender.offer(batch(sender.new_id(), 0, [b"open"] * 5))
+    site.start("r0")
+    assert sender.receipt() == (0, 5)
+    if is_restarted:
+        settled(lambda: [member.offer_join("scada") or member.sync("scada")])
+    assert [settled(member.committed, "scada"), member.offset_at(LATEST)] == [(0, -1), (0, 5)]
+    assert site.bare("receiver", "monitor").offset_at(LATEST) == (0, 10)
+    assert member.fetch(5)[2]
+    assert member.offset_at(LATEST) == (0, 10)
 
 
 def test_throwaway_groups_make_way_and_are_refused_if_they_return(site):

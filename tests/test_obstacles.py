@@ -8,14 +8,28 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from pathlib import Path
 
 import grpc
 import pytest
 import scree
-from conftest import PATIENCE_S, PlainMesh, eventually, run_scree, start
+from conftest import PATIENCE_S, PROGRAMS, PlainMesh, eventually, run_scree, start
 from either import PYTHON, RUST, assert_fails, both_clients
 from scree.scree_pb2 import ReadRequest, ReadResponse, Refusal, SubmitRequest, SubmitResponse
 from scripted import Scripted, head, message, saved, status, trailers
+
+# The wall clock is three days ahead once the file FLAG is there.
+LEAPING = b"""
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t id, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, id, time);
+    if (id == CLOCK_REALTIME && access(FLAG, F_OK) == 0) time->tv_sec += 3 * 86400L;
+    return result;
+}
+"""
 
 
 @pytest.fixture
@@ -284,3 +298,49 @@ def test_a_receiver_without_poll_ends_no_reader(stack, client):
         reader = stack.enter_context(scree.Reader(server.address, on_heartbeat=print))
         threading.Thread(target=list, args=[reader], daemon=True).start()
     eventually(lambda: [method for method, _ in server.requests].count("Poll") > 3)
+
+
+def test_a_timeout_does_not_blame_a_sender_that_has_come_back(plant: PlainMesh, stack: ExitStack) -> None:
+    producer = stack.enter_context(closing(scree.Producer(plant.sender_api, "desk")))
+    producer.submit(b"close").position(PATIENCE_S)
+    plant.processes["sender"].kill()
+    plant.processes["sender"].wait()
+    eventually(lambda: producer.obstacle)
+    plant.start(stack, "sender")
+    eventually(lambda: not producer.obstacle)
+
+
+def test_a_message_that_the_sender_would_refuse_leaves_its_producer_alive(plant: PlainMesh) -> None:
+    with scree.Producer(plant.sender_api, "desk") as producer:
+        with pytest.raises(scree.Refused, match="Scree's own"):
+            producer.send(b"open", attributes=scree.attributes(headers=[("scree-accepted-unix-us", b"1")]))
+        assert producer.submit(b"close").position(PATIENCE_S) == 1
+
+
+@pytest.mark.parametrize("fate", ["is revoked", "has expired"])
+def test_a_client_ends_once_its_own_certificate_is_turned_away(
+    guarded: PlainMesh, stack: ExitStack, folder: Path, fate: str
+) -> None:
+    ahead, words = folder / "ahead", ["access", "issue", "scada", "--dir", folder, "--read", "--days", "1"]
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", f'-DFLAG="{ahead}"', "-xc", "-", "-o", folder / "clock.so"],
+        input=LEAPING,
+        check=True,
+    )
+    leaping = os.environ | {"LD_PRELOAD": str(folder / "clock.so")}
+    serial, config = run_scree(*words).stdout.split()[1], guarded.path("receiver", "config.toml")
+    tls = ["--ca", folder / "ca.crt", "--cert", folder / "scada.crt", "--key", folder / "scada.key"]
+    command = [PROGRAMS / "scree", "read", "--at", guarded.receiver_api, *tls]
+    eventually(lambda: subprocess.run(command, check=False).returncode == 0)
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    read = start(stack, [*command, "--follow", "--json", "--heartbeats"], env=leaping, **pipes)
+    assert read.stdout.readline()
+    guarded.processes["receiver"].kill()
+    guarded.processes["receiver"].wait()
+    if fate == "is revoked":
+        config.write_text(f'{config.read_text()}revoked = ["{serial}"]\n')
+    else:
+        ahead.touch()
+    start(stack, guarded.command("receiver"), env=leaping)
+    assert f"this client's certificate {fate}" in read.communicate(timeout=PATIENCE_S)[1]
+    assert read.returncode == 1

@@ -12,18 +12,20 @@ use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
+use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::http::{Request, Response};
 use tonic::transport::{self, Endpoint, Uri};
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
-use tower::util::{BoxService, Oneshot};
+use tower::util::BoxService;
 use tower::{Service, ServiceExt, service_fn};
 
 use crate::address::{Address, BadAddress};
 use crate::chosen_stream::ChosenStream;
 use crate::leader::Leadership;
 use crate::line::{ANSWER_WAIT_MIN, Dialler, Line, PING_GAP};
+use crate::rejection::{Judged, Rejection};
 use crate::reply::{is_transient, root_cause, screened};
 use crate::tls::Tls;
 
@@ -61,6 +63,8 @@ pub struct Channel {
     bulk: transport::Channel,
     control: transport::Channel,
     pub(crate) stream: Arc<ChosenStream>,
+    /// Under TLS.
+    rejection: Option<Rejection>,
 }
 
 impl Channel {
@@ -73,14 +77,14 @@ impl Channel {
 /// All calls then share one connection.
 impl From<transport::Channel> for Channel {
     fn from(channel: transport::Channel) -> Channel {
-        Channel { bulk: channel.clone(), control: channel, stream: Arc::default() }
+        Channel { bulk: channel.clone(), control: channel, stream: Arc::default(), rejection: None }
     }
 }
 
 impl Service<Request<Body>> for Channel {
     type Response = Response<Body>;
     type Error = transport::Error;
-    type Future = Oneshot<transport::Channel, Request<Body>>;
+    type Future = BoxFuture<'static, Result<Response<Body>, transport::Error>>;
 
     fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), transport::Error>> {
         Poll::Ready(Ok(()))
@@ -88,7 +92,12 @@ impl Service<Request<Body>> for Channel {
 
     fn call(&mut self, request: Request<Body>) -> Self::Future {
         let is_short = matches!(request.uri().path(), "/scree.v1.Receiver/Confirm" | "/scree.v1.Receiver/Poll");
-        if is_short { &self.control } else { &self.bulk }.clone().oneshot(request)
+        let call = if is_short { &self.control } else { &self.bulk }.clone().oneshot(request);
+        let rejection = self.rejection.clone();
+        // No retry can mend that, so it ends the client like any other refusal.
+        let refuse =
+            move |error| Ok(Status::unauthenticated(rejection.and_then(|it| it.reason()).ok_or(error)?).into_http());
+        call.map(|outcome| outcome.or_else(refuse)).boxed()
     }
 }
 
@@ -114,18 +123,18 @@ async fn connect_to_list(list: &str, tls: Option<&Tls>, window_bytes: u32) -> Re
     if addresses.iter().any(|address| !address.path.is_empty()) {
         return Err(BadAddress::Malformed.into());
     }
-    let tls = tls.map(Tls::connector).transpose()?;
+    let rejection = tls.cloned().map(Rejection::new);
+    let tls = tls.map(Tls::connector).transpose()?.zip(rejection.clone());
     let servers = addresses.into_iter().map(|address| Server::new(address, tls.clone(), window_bytes));
-    match &servers.collect::<Result<Vec<_>, _>>()?[..] {
-        [lone] => {
-            Ok(Channel { bulk: lone.clone().connect().await?, control: lone.connect_lazily(), stream: Arc::default() })
-        }
-        members => connect_to_group(members.into()).await,
-    }
+    let [bulk, control] = match &servers.collect::<Result<Vec<_>, _>>()?[..] {
+        [lone] => [lone.clone().connect().await?, lone.connect_lazily()],
+        members => connect_to_group(members.into()).await?,
+    };
+    Ok(Channel { bulk, control, stream: Arc::default(), rejection })
 }
 
 /// Any member will do for the first connection, since the group may be electing.
-async fn connect_to_group(members: Arc<[Server]>) -> Result<Channel, Failure> {
+async fn connect_to_group(members: Arc<[Server]>) -> Result<[transport::Channel; 2], Failure> {
     select_ok(members.iter().map(|member| member.clone().connect().boxed())).await?;
     let watched =
         members.iter().cloned().map(|member| (member.address.host_and_port.clone(), move || member.connect_lazily()));
@@ -141,8 +150,7 @@ async fn connect_to_group(members: Arc<[Server]>) -> Result<Channel, Failure> {
             }
         }
     });
-    let [bulk, control] = [connector.clone(), connector].map(|it| endpoint.connect_with_connector_lazy(it));
-    Ok(Channel { bulk, control, stream: Arc::default() })
+    Ok([connector.clone(), connector].map(|it| endpoint.connect_with_connector_lazy(it)))
 }
 
 /// A lone endpoint, or one member of a group.
@@ -152,13 +160,13 @@ struct Server {
     endpoint: Endpoint,
     dialler: Dialler,
     /// Not the endpoint's own, which would expect one name of all members.
-    tls: Option<TlsConnector>,
+    tls: Option<(TlsConnector, Rejection)>,
 }
 
-type Connection = TokioIo<Either<Line, TlsStream<Line>>>;
+type Connection = TokioIo<Either<Line, Judged<TlsStream<Line>>>>;
 
 impl Server {
-    fn new(address: Address, tls: Option<TlsConnector>, window_bytes: u32) -> Result<Server, Failure> {
+    fn new(address: Address, tls: Option<(TlsConnector, Rejection)>, window_bytes: u32) -> Result<Server, Failure> {
         let endpoint = Endpoint::from_shared(format!("http://{}", address.host_and_port))?
             .origin(address.to_string().parse()?)
             .initial_stream_window_size(window_bytes)
@@ -207,7 +215,9 @@ impl Server {
         let line = self.dialler.dial(succession).await?;
         Ok(TokioIo::new(match self.tls {
             None => Either::Left(line),
-            Some(tls) => Either::Right(timeout(ANSWER_WAIT_MIN, tls.connect(self.address.name, line)).await??),
+            Some((tls, rejection)) => {
+                Either::Right(rejection.watch(timeout(ANSWER_WAIT_MIN, tls.connect(self.address.name, line)).await??))
+            }
         }))
     }
 }

@@ -36,6 +36,7 @@ mod producer;
 mod progress;
 mod reader;
 mod reader_client;
+mod rejection;
 mod reply;
 mod silence;
 mod start;

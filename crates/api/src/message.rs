@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 
-use crate::SILENCE_MAX;
 use crate::v1::{Attributes, Header, Heartbeat, Mark, Message};
+use crate::{SILENCE_MAX, is_own_header};
 
 /// A message for [`Producer::submit`](crate::Producer::submit).
 #[derive(Clone, Debug, Default)]
@@ -53,6 +53,16 @@ impl Draft {
 }
 
 impl Attributes {
+    /// Says why the sender would refuse a message with these, whatever their size.
+    pub fn check(&self, payload: &[u8]) -> Result<(), String> {
+        if self.is_null && !payload.is_empty() {
+            return Err("a payload that is null must be empty".to_owned());
+        }
+        let remedy = "rename it, and give a deadline as deadline_unix_us";
+        let own = self.headers.iter().find(|header| is_own_header(&header.name));
+        own.map_or(Ok(()), |header| Err(format!("the header name {} is Scree's own; {remedy}", header.name)))
+    }
+
     /// See [`Draft::attributes_bytes`].
     pub fn bytes(&self) -> usize {
         let Attributes { deadline_unix_us, created_unix_us, key, headers, .. } = self;

@@ -152,6 +152,9 @@ impl Producer {
     }
 
     fn try_enqueue(&self, queued: Queued) -> Result<Result<u64, Queued>, ProducerError> {
+        // The sender would end the producer, with the sound messages of the same request.
+        let checked = queued.0.attributes.as_ref().map_or(Ok(()), |it| it.check(&queued.0.payload));
+        checked.map_err(|why| ProducerError::Refused(tonic::Code::InvalidArgument, why))?;
         match (queued.0.payload.len(), queued.0.attributes_bytes()) {
             (bytes, _) if bytes > PAYLOAD_BYTES_MAX => Err(ProducerError::PayloadTooLarge(bytes)),
             (_, bytes) if bytes > ATTRIBUTES_BYTES_MAX => Err(ProducerError::AttributesTooLarge(bytes)),

@@ -22,7 +22,7 @@ pub struct Progress {
     pub bookmark: Bookmark,
     /// The receipt behind `saved_through`.
     pub receipt: Bytes,
-    /// What was last in the way, until more is saved.
+    /// What is in the way at the sender. While there is none, unsaved messages wait for the receiver.
     pub obstacle: Option<String>,
     /// The sender has said that it cannot verify the messages before `next_seq`, unless all of them are given.
     pub unverifiable: Option<Refusal>,

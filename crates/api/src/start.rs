@@ -42,6 +42,7 @@ pub(crate) struct Locator {
 }
 
 impl Locator {
+    /// The request may have an age already.
     pub fn new(client: ReaderClient, request: LocateRequest) -> Locator {
         Locator { client, request, began_at: Instant::now() }
     }
@@ -62,7 +63,7 @@ impl Locator {
     }
 
     async fn call(&mut self, wants_only_stamp: bool) -> Result<LocateResponse, Status> {
-        let age_us = self.began_at.elapsed().as_micros() as u64;
+        let age_us = self.request.age_us.saturating_add(self.began_at.elapsed().as_micros() as u64);
         let request = LocateRequest { wants_only_stamp, age_us, ..self.request.clone() };
         let answer = within(silence::WAIT_MIN, self.client.locate(request)).await?;
         self.request.stamp = answer.stamp.clone();

@@ -68,6 +68,10 @@ pub(crate) struct Submitter {
     flight: Flight,
     /// The highest that any call has sent.
     sent_through: u64,
+    /// The highest that any call has been told.
+    accepted_through: u64,
+    /// The last call has ended for want of a sender.
+    was_cut: bool,
     report: watch::Sender<Progress>,
 }
 
@@ -151,6 +155,8 @@ impl Submitter {
             batch_max: usize::MAX,
             flight: Flight::default(),
             sent_through: 0,
+            accepted_through: 0,
+            was_cut: false,
             report,
         };
         (submitter, progress)
@@ -168,6 +174,7 @@ impl Submitter {
                 }
                 Err(Interruption::Passing(why)) => self.pause(why).await,
                 Err(Interruption::Cut(why)) => {
+                    self.was_cut = true;
                     self.flight.note_cut(call.sent_through.saturating_sub(start), self.bookmark.seq - start);
                     self.pause(why).await;
                 }
@@ -283,7 +290,11 @@ impl Submitter {
             return Err(Interruption::Final(ProducerError::BadAnswer));
         }
         call.note_accepted(answer.accepted_through);
-        let Some(refusal) = answer.refusal.take() else { return self.handle_counts(answer) };
+        let is_way_clear = self.note_acceptance(answer.accepted_through) && call.unverifiable.is_none();
+        let Some(refusal) = answer.refusal.take() else {
+            self.report.send_if_modified(|progress| progress.obstacle.take_if(|_| is_way_clear).is_some());
+            return self.handle_counts(answer);
+        };
         let why = format!("{}: {}", refusal.reason().as_str_name(), refusal.detail);
         if refusal.reason() != Reason::CatchingUp {
             self.handle_counts(answer)?;
@@ -311,6 +322,14 @@ impl Submitter {
             Reason::CatchingUp | Reason::StorageFailed | Reason::Unspecified => return Err(Interruption::Passing(why)),
         }
         Ok(())
+    }
+
+    /// Says whether an answer without a refusal shows that the last obstacle is gone. A sender that refuses all
+    /// messages still answers a call's first request.
+    fn note_acceptance(&mut self, seq: u64) -> bool {
+        let has_advanced = seq > self.accepted_through;
+        self.accepted_through = self.accepted_through.max(seq);
+        std::mem::take(&mut self.was_cut) || has_advanced || seq >= self.backlog.last_seq()
     }
 
     fn handle_counts(&mut self, answer: SubmitResponse) -> Result<(), Interruption> {

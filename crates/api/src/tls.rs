@@ -5,9 +5,10 @@ use std::sync::Arc;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::sign::{CertifiedKey, SingleCertAndKey};
-use tokio_rustls::rustls::{ClientConfig, Error, RootCertStore};
+use tokio_rustls::rustls::{CertificateError, ClientConfig, Error, RootCertStore};
 
 /// What a client needs for an endpoint that has TLS, all in PEM form.
 #[derive(Clone)]
@@ -49,6 +50,14 @@ impl Tls {
             .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
         config.alpn_protocols = vec![b"h2".into()];
         Ok(Arc::new(config).into())
+    }
+
+    /// By this machine's clock. The dates are checked before the authority, which may be another than the endpoint's.
+    pub(crate) fn has_expired(&self) -> bool {
+        let Ok((roots, identity)) = self.parse() else { return false };
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider().into()).build();
+        let verdict = verifier.map(|it| it.verify_client_cert(&identity.cert[0], &identity.cert[1..], UnixTime::now()));
+        matches!(verdict, Ok(Err(Error::InvalidCertificate(CertificateError::ExpiredContext { .. }))))
     }
 
     fn parse(&self) -> Result<(RootCertStore, CertifiedKey), BadTls> {

@@ -10,7 +10,7 @@ use scree_kafka::{
     API_REQUEST_BYTES_MAX, Caller, Extent, FrontEnd, Host, MEMORY_BYTES_MAX, Room, SPARE_BYTES, Seat, Settings,
 };
 use scree_node::{Config, KafkaConfig};
-use scree_stream::{Revision, Revisions};
+use scree_stream::{ConfirmError, Place, Revision, Revisions};
 use tokio::io::DuplexStream;
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -186,11 +186,16 @@ impl<R: Role> Host for Endpoint<R> {
             end,
             began_empty: horizon.began_empty(),
             is_serving: horizon.is_serving,
+            rolled_back: horizon.needing_marks(),
         })
     }
 
-    fn confirmation(&self, reader: &str) -> Option<u64> {
-        self.driver.inspect(|role, _| role.receiver()?.confirmations().get(reader).copied())
+    fn place(&self, reader: &str) -> Option<Place> {
+        self.driver.inspect(|role, _| role.receiver()?.place(reader))
+    }
+
+    fn set_place(&self, reader: &str, offset: u64) -> Result<(), ConfirmError> {
+        self.driver.drive(|role, _| role.receiver().ok_or(ConfirmError::CatchingUp)?.confirm_by_order(reader, offset))
     }
 
     fn fresh_date(&self, unix_s: u64) -> u64 {

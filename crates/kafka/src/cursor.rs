@@ -1,8 +1,10 @@
 //! A consumer's place in the stream. It lasts from one Fetch to the next, and reads a little ahead.
 
+use std::sync::{Arc, Mutex};
+
 use bytes::Bytes;
 use kafka_protocol::ResponseError;
-use scree_api::v1::ReadRequest;
+use scree_api::v1::{Mark, ReadRequest};
 use scree_api::{Channel, Event, HEARTBEAT_MS, Reader};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -10,6 +12,9 @@ use tokio::time::{Instant, timeout_at};
 use tonic::Status;
 
 use crate::{Refusal, Room, records};
+
+/// The mark of the furthest record that any cursor has read.
+pub type Furthest = Arc<Mutex<Mark>>;
 
 pub struct Cursor {
     /// Of the next record to be given.
@@ -31,10 +36,10 @@ enum Item {
 }
 
 impl Cursor {
-    pub fn open(api: Channel, offset: u64, batch_bytes_max: usize, room: Room) -> Cursor {
+    pub fn open(api: Channel, offset: u64, batch_bytes_max: usize, room: Room, furthest: Furthest) -> Cursor {
         let request = ReadRequest { from_position: offset + 1, heartbeat_ms: HEARTBEAT_MS, ..ReadRequest::default() };
         let ((sender, items), mut reading) = (mpsc::channel(2), JoinSet::new());
-        reading.spawn(read(Reader::new(api, request), batch_bytes_max, sender));
+        reading.spawn(read(Reader::new(api, request), batch_bytes_max, sender, furthest));
         Cursor { offset, batch_bytes_max, end: None, items, held: None, _reading: reading, room }
     }
 
@@ -75,10 +80,23 @@ impl Cursor {
 }
 
 /// The reader waits while the receiver catches up, and at a hole.
-async fn read(mut reader: Reader, bytes_max: usize, items: mpsc::Sender<Result<Item, Status>>) -> Option<()> {
+async fn read(
+    mut reader: Reader,
+    bytes_max: usize,
+    items: mpsc::Sender<Result<Item, Status>>,
+    furthest: Furthest,
+) -> Option<()> {
+    let opened_at = Instant::now();
     loop {
         match reader.next_event().await {
             Ok(Some(Event::Messages(messages))) => {
+                if let Some(last) = messages.last()
+                    && let mut furthest = furthest.lock().expect("nothing panics under this lock")
+                    && furthest.position < last.position
+                {
+                    // A slice would keep the whole response.
+                    *furthest = Mark { position: last.position, digest: Bytes::copy_from_slice(&last.digest) };
+                }
                 let (mut rest, mut batches) = (&messages[..], Vec::new());
                 while !rest.is_empty() {
                     let (bytes, count) = records::encode_front(rest, bytes_max);
@@ -91,7 +109,9 @@ async fn read(mut reader: Reader, bytes_max: usize, items: mpsc::Sender<Result<I
                 }
             }
             Ok(Some(Event::Heartbeat(it))) => {
-                let end = (!it.catching_up && it.sender_heard_ms_ago.is_some()).then_some(it.end_position);
+                let is_heard =
+                    it.sender_heard_ms_ago.is_some_and(|ms| u128::from(ms) <= opened_at.elapsed().as_millis());
+                let end = (!it.catching_up && is_heard).then_some(it.end_position);
                 items.send(Ok(Item::End(end))).await.ok()?;
             }
             Ok(_) => {}

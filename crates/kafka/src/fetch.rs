@@ -51,7 +51,8 @@ impl Connection {
             former => {
                 let room = former.map(Cursor::into_room).or_else(|| self.caller.admit(CURSOR_BYTES));
                 self.note_first_fetch(client, offset).await?;
-                Cursor::open(self.api.clone(), offset, bytes_max, room.ok_or_else(|| unreadable(CROWDED))?)
+                let room = room.ok_or_else(|| unreadable(CROWDED))?;
+                Cursor::open(self.api.clone(), offset, bytes_max, room, self.front_end.furthest.clone())
             }
         };
         let records = cursor.take(bytes(request.min_bytes), bytes_max, deadline(request.max_wait_ms)).await?;

@@ -1,7 +1,8 @@
 //! What the front end needs of the endpoint that it runs in, besides the API.
 
 use bytes::Bytes;
-use scree_stream::{Revision, Revisions};
+use scree_log::Span;
+use scree_stream::{ConfirmError, Place, Revision, Revisions};
 use tokio::io::DuplexStream;
 
 /// No call blocks.
@@ -16,8 +17,15 @@ pub trait Host: Send + Sync {
     /// What a leading receiver knows without asking the sender, which may be away.
     fn extent(&self) -> Option<Extent>;
 
-    /// How far a leading receiver's named reader has confirmed. `None` for any other name.
-    fn confirmation(&self, reader: &str) -> Option<u64>;
+    /// Of a leading receiver's named reader, once that has heard the sender. `None` for any other name.
+    fn place(&self, _reader: &str) -> Option<Place> {
+        None
+    }
+
+    /// Confirms on an operator's word, which needs no mark.
+    fn set_place(&self, _reader: &str, _offset: u64) -> Result<(), ConfirmError> {
+        Ok(())
+    }
 
     /// See [`Sender::fresh_date`](scree_stream::Sender::fresh_date).
     fn fresh_date(&self, unix_s: u64) -> u64 {
@@ -82,6 +90,8 @@ pub struct Extent {
     pub began_empty: bool,
     /// The receiver has met the sender, and has all that was saved.
     pub is_serving: bool,
+    /// A consumer at one of these may have had records that were rolled back.
+    pub rolled_back: Option<Span>,
 }
 
 impl Seat {

@@ -37,6 +37,7 @@ use kafka_protocol::ResponseError;
 use scree_log::Disk;
 
 use self::brokers::Brokers;
+use self::cursor::Furthest;
 use self::fences::Fences;
 pub use self::groups::{Coordinator, Order};
 pub use self::host::{Caller, Extent, Host, Room, Seat};
@@ -60,6 +61,7 @@ pub struct FrontEnd {
     host: Arc<dyn Host>,
     brokers: Brokers,
     side: Side,
+    furthest: Furthest,
 }
 
 enum Side {
@@ -71,13 +73,13 @@ impl FrontEnd {
     /// Keeps on `disk` which producers have failed.
     pub fn at_sender(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<FrontEnd> {
         let side = Side::Sender(Fences::open(host.clone(), disk.clone())?.into(), Outages::open(disk));
-        Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side })
+        Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side, furthest: Arc::default() })
     }
 
     /// Keeps the consumer groups' offsets on `disk`.
     pub fn at_receiver(settings: Settings, host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<FrontEnd> {
-        let side = Side::Receiver(Coordinator::open(host.clone(), disk)?.into());
-        Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side })
+        let side = Side::Receiver(Coordinator::open(host.clone(), disk, settings.readers.clone())?.into());
+        Ok(FrontEnd { brokers: Brokers::new(&settings.brokers), settings, host, side, furthest: Arc::default() })
     }
 
     /// Stores its state, and shares that with the other members. It never ends.

@@ -19,6 +19,8 @@ const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 /// Stands for no offset, and for no time.
 const NONE: i64 = -1;
+/// The first that has OFFSET_NOT_AVAILABLE.
+const VERSION_WITH_NOT_YET: i16 = 5;
 /// The request has no limit of its own. After this one, the client is told to ask again. Java hangs up after 30 s.
 const WAIT_MAX: Duration = Duration::from_secs(20);
 
@@ -33,7 +35,7 @@ impl Connection {
     pub async fn list_offsets(
         &self,
         request: ListOffsetsRequest,
-        client: &str,
+        (client, version): (&str, i16),
         search: &mut Option<Search>,
     ) -> ListOffsetsResponse {
         let (mut response, deadline) = (ListOffsetsResponse::default(), Instant::now() + WAIT_MAX);
@@ -50,6 +52,10 @@ impl Connection {
                 };
                 answers.partitions.push(match found {
                     Ok((offset, unix_ms)) => answer.with_offset(offset).with_timestamp(unix_ms),
+                    // librdkafka takes this one in the same way.
+                    Err(refusal) if refusal == not_yet() && version < VERSION_WITH_NOT_YET => {
+                        answer.with_error_code(ResponseError::NetworkException.code())
+                    }
                     Err(refusal) => answer.with_error_code(refusal.logged().code()),
                 });
             }
@@ -70,6 +76,7 @@ impl Connection {
             // That needs no sender, so what has arrived can be read while the mesh is down.
             (End::Earliest, Some(extent)) => extent.start,
             (End::Earliest, None) => self.find(EARLIEST, search, deadline).await?.0 as u64,
+            (End::Latest, _) if let Some(end) = self.end_at_arrival(client) => end,
             (End::Latest, _) => self.find(LATEST, search, deadline).await?.0 as u64,
         };
         self.note_told(client, end, offset).await?;

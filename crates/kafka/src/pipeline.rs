@@ -6,12 +6,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures_util::future::OptionFuture;
 use kafka_protocol::ResponseError;
 use scree_api::Channel;
 use scree_api::v1::refusal::Reason;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{self, Bookmark, Placement, SubmitRequest, SubmitResponse};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status, Streaming};
@@ -23,6 +24,7 @@ use crate::{Host, Refusal, Room};
 
 /// Kafka's sequence numbers wrap here.
 const SEQUENCES: u64 = 1 << 31;
+const NO_RECEIPT: &str = "the receiver's receipt has not come";
 
 /// The first failure ends it, and is given to all its batches.
 pub struct Pipeline {
@@ -72,13 +74,21 @@ enum Interruption {
 }
 
 impl Pipeline {
-    pub fn start(connection: &Connection, name: String) -> Pipeline {
-        let (client, host) = (SenderClient::new(connection.api.clone()), connection.front_end.host.clone());
+    /// It ends with `client`. A batch that was taken later could land behind those of the program's next run.
+    pub fn start(connection: &Connection, name: String, client: Option<watch::Receiver<()>>) -> Pipeline {
+        let (api, host) = (SenderClient::new(connection.api.clone()), connection.front_end.host.clone());
         let ((sender, queue), jobs, obstacle) = (mpsc::unbounded_channel(), VecDeque::new(), String::new());
         let stream = connection.front_end.settings.stream.clone();
-        tokio::spawn(
-            Submitter { client, stream, host, name: name.clone(), queue, jobs, done_through: None, obstacle }.run(),
-        );
+        let submitter =
+            Submitter { client: api, stream, host, name: name.clone(), queue, jobs, done_through: None, obstacle };
+        tokio::spawn(async move {
+            let departure = OptionFuture::from(client.map(async |mut client| client.changed().await));
+            tokio::select! {
+                biased;
+                Some(_) = departure => {}
+                () = submitter.run() => {}
+            }
+        });
         Pipeline { name, next_sequence: None, queue: sender }
     }
 
@@ -183,12 +193,15 @@ impl Submitter {
         let mut answers = self.client.submit(ReceiverStream::new(outgoing)).await?.into_inner();
         let SubmitResponse { accepted_through, refusal, .. } = answers.message().await?.ok_or_else(ended)?;
         refusal.into_iter().try_for_each(check_passing)?;
-        self.obstacle = "the receiver's receipt has not come".to_owned();
+        self.obstacle = NO_RECEIPT.to_owned();
         Ok(Call { requests, answers, sent_through: seq, accepted_through, is_congested: false, placed: (0, None) })
     }
 
     async fn handle_answer(&mut self, answer: SubmitResponse, call: &mut Call) -> Result<(), Interruption> {
-        call.accepted_through = call.accepted_through.max(answer.accepted_through);
+        if answer.accepted_through > call.accepted_through {
+            call.accepted_through = answer.accepted_through;
+            NO_RECEIPT.clone_into(&mut self.obstacle);
+        }
         answer.positions.into_iter().for_each(|placement| self.place(placement, call));
         call.is_congested &= !self.jobs.is_empty();
         match answer.refusal {
@@ -272,7 +285,7 @@ fn check_passing(refusal: v1::Refusal) -> Result<(), Interruption> {
 
 /// Kafka has OUT_OF_ORDER_SEQUENCE_NUMBER for this, at which clients number their records anew. At this error they
 /// send the same again, in order.
-fn out_of_turn() -> Refusal {
+pub fn out_of_turn() -> Refusal {
     Refusal::new(ResponseError::NotEnoughReplicas, "the stream lacks earlier records of this producer")
 }
 

@@ -9,11 +9,12 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_response::{PartitionProduceResponse, TopicProduceResponse};
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceResponse, ProducerId, TopicName};
 use kafka_protocol::protocol::StrBytes;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::connection::{Connection, deadline};
 use crate::overlaps::{Overlaps, overlapped};
-use crate::pipeline::{Pipeline, Receipt};
+use crate::pipeline::{Pipeline, Receipt, out_of_turn};
 use crate::records::{self, Batch, Origin, no_transactions};
 use crate::request::ProduceRequest;
 use crate::{Refusal, Room, Side, producer_id};
@@ -26,6 +27,8 @@ const CLIENT_ID_BYTES_KEPT: usize = 200;
 pub struct Intake {
     pipeline: Option<Pipeline>,
     pub overlaps: Overlaps,
+    /// Its end tells the pipelines that the client is gone.
+    presence: watch::Sender<()>,
 }
 
 /// A Produce whose records are on their way.
@@ -34,9 +37,14 @@ pub struct Produced {
     topics: Vec<(StrBytes, Vec<Partition>)>,
 }
 
-/// The producer and the sequence number of the first batch that a connection has said to send again.
+/// Each batch is known by its producer and its sequence number.
 #[derive(Default)]
-pub struct AwaitedRetry(Option<(String, u32)>);
+pub struct AwaitedRetry {
+    /// The first that a connection has said to send again.
+    first: Option<(String, u32)>,
+    /// One that has followed a gap, while no earlier one has come since.
+    behind_gap: Option<(String, u32)>,
+}
 
 struct Partition {
     index: i32,
@@ -67,7 +75,7 @@ impl Connection {
         request: ProduceRequest,
         (client_id, version): (&str, i16),
         frame_room: &Arc<Room>,
-        Intake { pipeline, overlaps }: &mut Intake,
+        Intake { pipeline, overlaps, presence }: &mut Intake,
     ) -> Produced {
         let label = &client_id[..client_id.floor_char_boundary(CLIENT_ID_BYTES_KEPT)];
         let (deadline, mut is_first) = (deadline(request.timeout_ms), true);
@@ -91,7 +99,9 @@ impl Connection {
             let room = room.ok_or_else(|| Refusal::new(ResponseError::NotEnoughReplicas, "memory is short"))?;
             let name = claim.map(|claim| claim.name.clone());
             pipeline.take_if(|pipeline| !pipeline.is_followed_by(name.as_deref(), &batch));
-            let start = || Pipeline::start(self, name.unwrap_or_else(|| scree_api::dated_name(label)));
+            // One that wants no answer may leave at once.
+            let client = request.wants_answer.then(|| presence.subscribe());
+            let start = || Pipeline::start(self, name.unwrap_or_else(|| scree_api::dated_name(label)), client);
             Ok(pipeline.get_or_insert_with(start).push(batch, deadline, Box::new((room, frame_room.clone()))))
         };
         let topics = request.topics.into_iter().map(|(topic, batches)| {
@@ -148,16 +158,36 @@ impl Connection {
     }
 }
 
+/// By numbers that wrap at 2^31.
+fn is_later(sequence: u32, other: u32) -> bool {
+    (sequence.wrapping_sub(other) << 1).cast_signed() > 0
+}
+
 impl AwaitedRetry {
+    /// A client sends its earliest unacknowledged batch first. So if the same one follows a gap twice, with none before
+    /// it in between, the gap is of acknowledged records, as after a rollback. No retry fills that.
+    fn judge_gap<T>(&mut self, Claim { name, origin, .. }: &Claim, outcome: Result<T, Refusal>) -> Result<T, Refusal> {
+        let follows_gap = outcome.as_ref().is_err_and(|refusal| *refusal == out_of_turn());
+        match self.behind_gap.take().filter(|(producer, _)| producer == name) {
+            Some((_, sequence)) if follows_gap && sequence == origin.sequence => {
+                let reason = "the stream lacks earlier records of this producer, which it does not send again; they \
+                              may have been rolled back, so start a new producer";
+                return Err(Refusal::new(ResponseError::ProducerFenced, reason));
+            }
+            Some(earlier) if follows_gap && is_later(origin.sequence, earlier.1) => self.behind_gap = Some(earlier),
+            _ => self.behind_gap = follows_gap.then(|| (name.clone(), origin.sequence)),
+        }
+        outcome
+    }
+
     /// Fails for a success that overtakes the retry. librdkafka would take it for the earlier batch's too, without an
     /// offset, or else give up. After the end of its connection it sends both again.
     fn check<T>(&mut self, Claim { name, origin, .. }: &Claim, outcome: &Result<T, Refusal>) -> Result<()> {
-        let awaited = self.0.take().filter(|(producer, _)| producer == name);
+        let awaited = self.first.take().filter(|(producer, _)| producer == name);
         match (outcome, awaited) {
-            (Err(refusal), None) if refusal.error.is_retriable() => self.0 = Some((name.clone(), origin.sequence)),
-            (Err(_), awaited) => self.0 = awaited,
-            // It is a later one, by numbers that wrap at 2^31.
-            (Ok(_), Some((_, sequence))) if (origin.sequence.wrapping_sub(sequence) << 1).cast_signed() > 0 => {
+            (Err(refusal), None) if refusal.error.is_retriable() => self.first = Some((name.clone(), origin.sequence)),
+            (Err(_), awaited) => self.first = awaited,
+            (Ok(_), Some((_, sequence))) if is_later(origin.sequence, sequence) => {
                 return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into());
             }
             (Ok(_), _) => {}
@@ -178,7 +208,8 @@ impl Produced {
             let mut topic = TopicProduceResponse::default().with_name(TopicName(name));
             for Partition { index, receipt, claim } in partitions {
                 let partition = PartitionProduceResponse::default().with_index(index).with_base_offset(-1);
-                let outcome = match async { receipt?.offset().await }.await {
+                let outcome = async { receipt?.offset().await }.await;
+                let outcome = match claim.iter().fold(outcome, |outcome, claim| awaited.judge_gap(claim, outcome)) {
                     Err(refusal) => Err(connection.note_refusal(refusal, claim.as_ref()).await),
                     saved => saved,
                 };

@@ -152,7 +152,9 @@ impl Connection {
             Call::Metadata(request) => reply.frame(&self.front_end.metadata(request, reply.version).await?),
             Call::FindCoordinator(request) => reply.frame(&self.front_end.find_coordinator(&request).await?),
             Call::Fetch(request) => reply.frame(&self.fetch(request, client, cursor).await),
-            Call::ListOffsets(request) => reply.frame(&self.list_offsets(request, client, search).await),
+            Call::ListOffsets(request) => {
+                reply.frame(&self.list_offsets(request, (client, reply.version), search).await)
+            }
             Call::JoinGroup(request) => reply.frame(&self.join_group(request, client).await),
             Call::SyncGroup(request) => reply.frame(&self.sync_group(request).await),
             Call::Heartbeat(request) => reply.frame(&self.heartbeat(request, client).await),

@@ -78,10 +78,6 @@ impl Host for Mock {
         None
     }
 
-    fn confirmation(&self, _: &str) -> Option<u64> {
-        None
-    }
-
     fn revisions(&self) -> Option<scree_stream::Revisions> {
         None
     }

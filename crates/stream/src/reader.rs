@@ -88,9 +88,14 @@ impl Horizon {
         self.pruned_through + 1
     }
 
+    /// The positions after which a reader resumes only with a mark.
+    pub fn needing_marks(&self) -> Option<Span> {
+        self.reused.and_then(Reused::needing_marks)
+    }
+
     /// A reader has had all up to `position`. If that has gone to another message, only a mark shows which one it had.
     pub(crate) fn check_unambiguous(&self, position: u64, seen: Option<Seen>) -> Result<(), NeedsMark> {
-        match self.reused.and_then(Reused::needing_marks) {
+        match self.needing_marks() {
             Some(Span { first, last })
                 if (first..=last).contains(&position) && seen.is_none_or(|seen| seen.position < position) =>
             {

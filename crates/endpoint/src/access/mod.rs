@@ -6,6 +6,7 @@ mod lobby;
 pub mod mint;
 mod policy;
 mod quota;
+mod revocation;
 mod rights;
 #[cfg(test)]
 mod tests;
@@ -102,9 +103,9 @@ impl Access {
         let greeting = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         has_greeted.store(true, Ordering::Relaxed);
         // A proxy may offer both, and each listener speaks only one.
-        let mut config = Arc::unwrap_or_clone(self.lock().policy.acceptor.config().clone());
+        let mut config = self.lock().policy.server.clone();
         config.alpn_protocols.sort_by_key(|offered| offered != protocol);
-        let stream = greeting.into_stream(config.into()).await?;
+        let stream = greeting.into_stream(config.into()).await.map_err(revocation::explain)?;
         let credential = Credential::new(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         // The policy may have changed during the handshake.
         let mut state = self.lock();

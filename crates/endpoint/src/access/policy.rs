@@ -1,12 +1,11 @@
 //! An endpoint's TLS files, and what it reads from a client's certificate.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_node::expiry::Expiry;
 use scree_node::{EndpointConfig, TlsConfig, pem_file};
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -18,11 +17,17 @@ use x509_parser::oid_registry as oids;
 use x509_parser::prelude::{GeneralName, X509Certificate};
 
 use super::forms;
+use super::revocation::Revoking;
 
 pub struct Policy {
     /// Of the endpoint's own certificate and of the clients' authorities.
     pub expiries: Vec<Expiry>,
-    pub(super) acceptor: TlsAcceptor,
+    pub(super) server: ServerConfig,
+    trust: Arc<Mutex<Trust>>,
+}
+
+/// Whom the policy admits. Each handshake asks it too.
+struct Trust {
     authorities: Vec<CertificateDer<'static>>,
     /// For those of them that are not revoked, if any.
     verifier: Option<Arc<dyn ClientCertVerifier>>,
@@ -50,9 +55,13 @@ impl Policy {
         let (chain, authorities) = (read_certificates(&config.certificate)?, read_certificates(&config.client_ca)?);
         let expiries = chain.iter().chain(&authorities).map(|der| Ok(expiry(&parse(der)?))).collect::<Result<_>>()?;
 
+        let verifier = verifier_for(authorities.iter())?;
+        let trust = Arc::new(Mutex::new(Trust { authorities, verifier: None, revoked: Vec::new() }));
+        let shared = trust.clone();
+        let is_revoked = Box::new(move |chain: &[_], now| lock(&shared).check(chain, now).is_err());
         let mut server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier_for(authorities.iter())?)
+            .with_client_cert_verifier(Arc::new(Revoking { verifier, is_revoked }))
             .with_single_cert(chain, read_key(&config.key)?)
             .with_context(|| format!("{} is not the key of {}", config.key.display(), config.certificate.display()))?;
         server.session_storage = Arc::new(NoServerSessionStorage {});
@@ -60,15 +69,15 @@ impl Policy {
         server.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
 
         config.revoked.iter().try_for_each(|serial| plain_serial(serial).map(drop))?;
-        let acceptor = Arc::new(server).into();
-        let mut policy = Policy { expiries, acceptor, authorities, verifier: None, revoked: Vec::new() };
+        let policy = Policy { expiries, server, trust };
         policy.revoke(config);
         Ok(policy)
     }
 
     /// For `scree check`: what would shut out clients that the operator means to admit. A start goes on despite it.
     pub fn review(&self, config: &TlsConfig) -> Result<()> {
-        for authority in &self.authorities {
+        let trust = lock(&self.trust);
+        for authority in &trust.authorities {
             let authority = parse(authority)?;
             ensure!(
                 is_usable(&authority),
@@ -82,7 +91,7 @@ impl Policy {
             let issuer = parse(issuer)?;
             let serial = plain_serial(&issuer.raw_serial_as_string())?;
             ensure!(
-                !self.revoked.contains(&serial),
+                !trust.revoked.contains(&serial),
                 "`revoked` lists {serial}, which is also the number of the authority {}, and shuts out all its clients: \
                  list the SHA-256 fingerprint of the certificate that you mean",
                 issuer.subject()
@@ -92,7 +101,22 @@ impl Policy {
     }
 
     /// Adds those entries of the config's list that are well formed.
-    pub(super) fn revoke(&mut self, config: &TlsConfig) {
+    pub(super) fn revoke(&self, config: &TlsConfig) {
+        lock(&self.trust).revoke(config);
+    }
+
+    /// Judges by the time that the credential was shown, so that no clock ever ends a connection.
+    pub(super) fn check(&self, Credential { chain, shown_at, .. }: &Credential) -> Result<()> {
+        lock(&self.trust).check(chain, *shown_at)
+    }
+}
+
+fn lock(trust: &Mutex<Trust>) -> MutexGuard<'_, Trust> {
+    trust.lock().expect("nothing panics under this lock")
+}
+
+impl Trust {
+    fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
         self.verifier = verifier_for(self.authorities.iter().filter(|it| !self.is_under_revoked(it))).ok();
     }
@@ -107,11 +131,10 @@ impl Policy {
         line.any(|it| self.check_unrevoked(it).is_err())
     }
 
-    /// Judges by the time that the credential was shown, so that no clock ever ends a connection.
-    pub(super) fn check(&self, Credential { chain, shown_at, .. }: &Credential) -> Result<()> {
+    fn check(&self, chain: &[CertificateDer<'static>], shown_at: UnixTime) -> Result<()> {
         chain.iter().try_for_each(|certificate| self.check_unrevoked(certificate))?;
         let verifier = self.verifier.as_ref().context("its authority is revoked")?;
-        verifier.verify_client_cert(&chain[0], &chain[1..], *shown_at)?;
+        verifier.verify_client_cert(&chain[0], &chain[1..], shown_at)?;
         Ok(())
     }
 

@@ -124,13 +124,11 @@ fn decode_request(Bounded(request): Bounded, suffix: &[u8]) -> Result<Request, S
     if !attributes.is_empty() && attributes.len() != payloads.len() {
         return Err(Status::invalid_argument("a request has no attributes, or one entry for each payload"));
     }
-    if attributes.iter().zip(&payloads).any(|(attributes, payload)| attributes.is_null && !payload.is_empty()) {
-        return Err(Status::invalid_argument("a payload that is null must be empty"));
-    }
-    if let Some(header) = attributes.iter().flat_map(|it| &it.headers).find(|it| scree_api::is_own_header(&it.name)) {
-        let remedy = "rename it, and give a deadline as deadline_unix_us";
-        return Err(Status::invalid_argument(format!("the header name {} is Scree's own; {remedy}", header.name)));
-    }
+    attributes
+        .iter()
+        .zip(&payloads)
+        .try_for_each(|(it, payload)| it.check(payload))
+        .map_err(Status::invalid_argument)?;
     let mut attributes = attributes.into_iter().map(attributes::decode);
     let messages = payloads.into_iter().map(|payload| Submitted { payload, attributes: attributes.next().flatten() });
     Ok(Request {

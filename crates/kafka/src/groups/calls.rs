@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
@@ -15,8 +16,9 @@ use kafka_protocol::messages::{
     OffsetCommitRequest, OffsetCommitResponse, OffsetFetchRequest, OffsetFetchResponse, SyncGroupRequest,
     SyncGroupResponse, TopicName,
 };
-use scree_api::v1::ConfirmRequest;
 use scree_api::v1::receiver_client::ReceiverClient;
+use scree_api::v1::{ConfirmRequest, LocateRequest, Mark};
+use scree_api::{Start, locate};
 use tokio::time::timeout;
 use tonic::Code;
 
@@ -24,6 +26,7 @@ use super::choosers::End;
 use super::client::Client;
 use super::coordinator::{Coordinator, SENDER_WAIT_MAX, State};
 use super::membership::Claim;
+use super::starts::UNKNOWN_END;
 use super::table::Commit;
 use super::ticket::Overdue;
 use crate::connection::Connection;
@@ -86,6 +89,7 @@ impl Connection {
             }));
             if state.unread.contains(name) && !state.table.rosters.contains_key(name) {
                 state.table.starts.forget(name);
+                state.arrivals.forget(name);
             }
             Ok(answers)
         };
@@ -166,6 +170,12 @@ impl Connection {
         Some(question)
     }
 
+    /// The latest offset for a member of a new group that an outage has held up.
+    pub fn end_at_arrival(&self, id: &str) -> Option<u64> {
+        let client = Client { id, may_confirm: &|group| self.caller.may_confirm(group) };
+        self.front_end.coordinator()?.with_arrivals(|it| it.end_for(client))
+    }
+
     /// Precedes the answer that `offset` is that end of the stream.
     pub async fn note_told(&self, client: &str, end: End, offset: u64) -> Result<(), Refusal> {
         let Some(coordinator) = self.front_end.coordinator() else { return Ok(()) };
@@ -205,9 +215,18 @@ impl Connection {
             coordinator.note_asker(name);
         }
         // A group that only waits for the sender has not begun, and must not be refused for that later.
-        let (mut commit, needs_offer) = self.look_up_once(name, false).await?;
+        let held_up_for = || coordinator.with_arrivals(|it| it.handle_question(Instant::now(), name));
+        held_up_for();
+        let (mut commit, needs_offer) = self.look_up_once(name, None).await?;
+        let mut first_end = None;
         if needs_offer {
-            (commit, _) = self.look_up_once(name, true).await?;
+            first_end = OptionFuture::from(held_up_for().map(|age| self.end_before(name, age))).await.transpose()?;
+        }
+        if is_member || needs_offer {
+            coordinator.with_arrivals(|it| it.handle_offer(name, first_end));
+        }
+        if needs_offer {
+            (commit, _) = self.look_up_once(name, Some(first_end.unwrap_or(UNKNOWN_END))).await?;
         }
         let watch = |state: &mut State| {
             let Some((offered, has_chosen)) = state.table.starts.open_offer(name) else { return Ok(()) };
@@ -229,11 +248,25 @@ impl Connection {
         Ok(commit)
     }
 
-    /// Also says whether the group lacked a start.
-    async fn look_up_once(&self, name: &str, may_offer: bool) -> Result<(Option<Commit>, bool), Refusal> {
+    /// The latest offset, as it was so long ago.
+    async fn end_before(&self, name: &str, age: Duration) -> Result<u64, Refusal> {
+        let request = LocateRequest { age_us: age.as_micros() as u64, ..Start::Now.into() };
+        match timeout(SENDER_WAIT_MAX, locate(self.api.clone(), request)).await {
+            Ok(Ok(found)) => Ok(found.from_position - 1),
+            Ok(Err(status)) => {
+                self.coordinator(name)?.with_arrivals(|it| it.forget(name));
+                Err(Refusal::new(ResponseError::GroupAuthorizationFailed, status.message()))
+            }
+            Err(_) => Err(ResponseError::CoordinatorLoadInProgress.into()),
+        }
+    }
+
+    /// Also says whether the group lacked a start. With `end_max`, it is then offered the ends.
+    async fn look_up_once(&self, name: &str, end_max: Option<u64>) -> Result<(Option<Commit>, bool), Refusal> {
         let overdue = || self.overdue.lock().expect("nothing panics under this lock");
         let earlier = overdue().take().filter(|it| it.group == name && it.since.elapsed() < RETRY_WAIT_MAX);
         let look_up = |state: &mut State| {
+            self.follow_confirmation(state, name)?;
             check_offset(state, name)?;
             let (present, table) = (state.present(), &mut state.table);
             let commit = table.offset(name, &present);
@@ -241,9 +274,9 @@ impl Connection {
             // A member whose session has run out meanwhile reads all the same.
             let needs_offer =
                 table.needs_offer(name) || self.is_member(name) && commit.is_none() && table.starts.needs_offer(name);
-            if needs_offer && may_offer {
+            if let Some(end_max) = end_max.filter(|_| needs_offer) {
                 self.check_room(state, name, !state.table.knows(name))?;
-                state.table.starts.offer(name, present);
+                state.table.starts.offer(name, present.start.min(end_max)..present.end.min(end_max));
             }
             let ticket = earlier.filter(|it| it.commit == commit).map_or_else(|| state.ticket(), |it| it.ticket);
             Ok((commit, needs_offer, ticket))
@@ -261,6 +294,7 @@ impl Connection {
     async fn join(&self, request: JoinGroupRequest, client: &str) -> Result<JoinGroupResponse, Refusal> {
         let name = request.group_id.clone();
         let coordinator = self.coordinator(&name)?;
+        coordinator.with_arrivals(|it| it.handle_join(Instant::now(), &name, client));
         // A member holds on to its request, and to the one that brought its assignment.
         let room = match request.member_id.as_str() {
             "" => self
@@ -270,6 +304,7 @@ impl Connection {
             _ => self.caller.reserve(2 * REQUEST_BYTES_MAX).ok_or(ResponseError::CoordinatorNotAvailable.into()),
         }?;
         let join = |state: &mut State| {
+            self.follow_confirmation(state, &name)?;
             // A member that keeps its own offset never asks for the group's, so pruning that does not concern it.
             if state.table.commits.get(name.as_str()).is_none_or(|it| it.offset >= state.present().start) {
                 check_offset(state, &name)?;
@@ -312,6 +347,8 @@ impl Connection {
             return Err(ResponseError::OffsetMetadataTooLarge.into());
         }
         let commit = |state: &mut State| {
+            self.follow_confirmation(state, name)?;
+            self.vouch(state, name, offset)?;
             let before = state.table.commits.get(name);
             // A member that pruning has not overtaken may commit, even if it has overtaken the last commit.
             if before.is_none() || claim.generation < 0 {
@@ -336,16 +373,41 @@ impl Connection {
             return Ok(());
         }
         let look_up = |state: &mut State| {
-            Ok(stored.or(state.table.commits.get(name).filter(|_| state.is_settled()).map(|it| it.offset)))
+            let position = stored.or(state.table.commits.get(name).filter(|_| state.is_settled()).map(|it| it.offset));
+            let Some(position) = position else { return Ok(None) };
+            // Without a mark it is confirmed already, as by an operator's order.
+            let after = self.vouch(state, name, position)?;
+            Ok((after.is_some() || !is_rolled_back(state, position)).then_some((position, after)))
         };
         // The offset of the next record is the position of the last.
-        let Some(position) = self.coordinator(name)?.visit(look_up).await?.0 else { return Ok(()) };
+        let Some((position, after)) = self.coordinator(name)?.visit(look_up).await?.0 else { return Ok(()) };
         let stream = self.front_end.settings.stream.clone();
-        let request = ConfirmRequest { reader: name.to_owned(), position, stream, ..ConfirmRequest::default() };
-        match ReceiverClient::new(self.api.clone()).confirm(request).await {
-            Err(status) if status.code() == Code::Unavailable => Err(ResponseError::NotCoordinator.into()),
-            // No retry cures any other error, and the commit stands.
-            _ => Ok(()),
+        let request = ConfirmRequest { reader: name.to_owned(), position, after, stream, ..ConfirmRequest::default() };
+        ReceiverClient::new(self.api.clone()).confirm(request).await.map(drop).map_err(|status| match status.code() {
+            Code::Unavailable => ResponseError::NotCoordinator.into(),
+            _ => Refusal::new(ResponseError::GroupAuthorizationFailed, status.message()),
+        })
+    }
+
+    /// Gives the mark that a named group's confirmation needs after a rollback. Each fetch since then has begun before
+    /// the rollback, so a commit beyond all of them is of the history that was given up.
+    fn vouch(&self, state: &State, name: &str, offset: u64) -> Result<Option<Mark>, Refusal> {
+        if !is_rolled_back(state, offset) || !self.front_end.settings.readers.contains(name) {
+            return Ok(None);
+        }
+        let furthest = self.front_end.furthest.lock().expect("nothing panics under this lock").clone();
+        let is_confirmed = self.front_end.host.place(name).is_some_and(|place| place.confirmed >= offset);
+        if furthest.position < offset && !is_confirmed {
+            let why = format!("the group {name:?} commits offset {offset}, which nobody has read since the rollback");
+            return Err(Refusal::new(ResponseError::GroupAuthorizationFailed, why));
+        }
+        Ok(Some(furthest).filter(|mark| mark.position >= offset))
+    }
+
+    fn follow_confirmation(&self, state: &mut State, name: &str) -> Result<(), Refusal> {
+        match self.front_end.settings.readers.contains(name) {
+            true => state.follow_confirmation(name, self.front_end.host.place(name)),
+            false => Ok(()),
         }
     }
 
@@ -383,6 +445,10 @@ fn may_be_asking(state: &mut State, name: &str, client: &str) -> bool {
     let is_asking = own.any(|(_, question)| question.upgrade().is_some_and(|caller| caller.may_confirm(name)));
     has_no_start && state.with_group(name, |group, now| group.is_settling(now))
         || !state.table.commits.contains_key(name) && is_asking
+}
+
+fn is_rolled_back(state: &State, offset: u64) -> bool {
+    state.extent.and_then(|extent| extent.rolled_back).is_some_and(|span| span.contains(offset))
 }
 
 /// Refuses a group whose consumers would start again from an end.

@@ -12,11 +12,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use kafka_protocol::ResponseError;
 use scree_log::Disk;
-use scree_stream::{Revision, Revisions};
+use scree_stream::{Place, Revision, Revisions};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::arrivals::Arrivals;
 use super::choosers::Choosers;
 use super::client::Client;
 use super::membership::Group;
@@ -38,6 +39,7 @@ pub(super) const SENDER_WAIT_MAX: Duration = Duration::from_secs(8);
 
 pub struct Coordinator {
     host: Arc<dyn Host>,
+    readers: BTreeSet<String>,
     shelf: Mutex<Shelf>,
     state: Mutex<State>,
     has_work: Notify,
@@ -67,9 +69,11 @@ pub(super) struct State {
     has_new_reader: bool,
     /// The groups whose members have asked for one.
     askers: BTreeSet<String>,
+    pub arrivals: Arrivals,
     /// The term in which this member serves. What follows is of that term.
     term: Option<u64>,
     pub table: Table,
+    has_adopted: bool,
     groups: BTreeMap<String, Group>,
     /// Questions for an end, by `client.id`. Each lives until it is answered.
     pub questions: Vec<(String, Weak<Arc<dyn Caller>>)>,
@@ -90,7 +94,7 @@ pub(super) struct State {
 }
 
 impl Coordinator {
-    pub(crate) fn open(host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<Coordinator> {
+    pub(crate) fn open(host: Arc<dyn Host>, disk: Arc<dyn Disk>, readers: BTreeSet<String>) -> io::Result<Coordinator> {
         let (shelf, stored) = Shelf::open(disk, FILE)?;
         let replica = Replica::new(host.seat(), rand::random(), stored);
         decode(replica.value())?;
@@ -100,8 +104,10 @@ impl Coordinator {
             replica,
             has_new_reader: false,
             askers: BTreeSet::new(),
+            arrivals: Arrivals::default(),
             term,
             table,
+            has_adopted: false,
             groups,
             questions: Vec::new(),
             unread: Unread::default(),
@@ -114,7 +120,7 @@ impl Coordinator {
             followed_at,
             is_cramped,
         };
-        Ok(Coordinator { host, shelf: shelf.into(), state: Mutex::new(state), has_work, progress })
+        Ok(Coordinator { host, readers, shelf: shelf.into(), state: Mutex::new(state), has_work, progress })
     }
 
     /// Never ends.
@@ -155,6 +161,7 @@ impl Coordinator {
         let state = self.lock();
         let table = decode(state.replica.value())?;
         let line = |(name, Commit { offset, .. }): (&String, &Commit)| {
+            let offset = self.host.place(name).map_or(*offset, |place| place.confirmed.max(*offset));
             let members = table.rosters.get(name).map_or(0, |roster| roster.members.len());
             let fault = table.find_fault(name, state.extent).map_or("", |_| ", REFUSED: pruned or beyond the end");
             format!("{name:?}: offset {offset}, members {members}{fault}")
@@ -165,7 +172,15 @@ impl Coordinator {
             (_, true) => "Any other group starts as a new one.",
             (_, false) => "Any other group is REFUSED, since it may have had an offset that is not known here.",
         };
-        Ok(table.commits.iter().map(line).chain(table.starts.report(&present)).chain([others.to_owned()]).collect())
+        let rollback = state.extent.and_then(|extent| extent.rolled_back).map(|span| {
+            format!(
+                "The stream was rolled back, so no consumer can start or reconnect at offset {} or later, even at its own \
+                 commit. Once none from before is left, run `scree reinstate --allow-plain-clients` at the receiver.",
+                span.first
+            )
+        });
+        let groups = table.commits.iter().map(line).chain(table.starts.report(&present));
+        Ok(groups.chain([others.to_owned()]).chain(rollback).collect())
     }
 
     /// Returns once it is synced.
@@ -183,7 +198,9 @@ impl Coordinator {
             }
             _ => anyhow!("this member does not lead, waits for others or for the sender, or cannot write"),
         };
-        self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host))).await.map_err(unserved)?
+        self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host, |it| self.readers.contains(it))))
+            .await
+            .map_err(unserved)?
     }
 
     /// Returns once all is synced that a new reader at `offset` shows of where groups begin. It needs no sender.
@@ -192,6 +209,7 @@ impl Coordinator {
             let mut state = self.lock();
             state.has_new_reader |= state.term.is_none();
             state.unread.handle_reader(client);
+            state.arrivals.handle_reader(client);
             (state.offer_to_seekers(client.may_confirm), state.names_newcomer(client))
         };
         if !has_offered && !is_named {
@@ -211,6 +229,11 @@ impl Coordinator {
         if askers.len() < NEWCOMERS_MAX {
             askers.insert(group.to_owned());
         }
+    }
+
+    /// Also while this member does not serve.
+    pub(super) fn with_arrivals<T>(&self, feed: impl FnOnce(&mut Arrivals) -> T) -> T {
+        feed(&mut self.lock().arrivals)
     }
 
     /// Without the sender it goes by the table that the members have agreed on, and what `consult` changes is not kept.
@@ -309,6 +332,7 @@ impl Coordinator {
         (state.extent, state.revisions) = (extent, revisions);
         state.follow_replica();
         state.follow_sender();
+        state.adopt(&self.readers, &*self.host);
         state.poll_revision().into_iter().for_each(|revision| self.host.send_revision(revision));
         state
     }
@@ -414,7 +438,7 @@ impl State {
             (self.term, self.table) = (term.filter(|_| table.is_some()), table.unwrap_or_default());
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
-            (self.unsent, self.questions, self.unread) = Default::default();
+            (self.unsent, self.questions, self.unread, self.has_adopted) = Default::default();
         }
     }
 
@@ -436,6 +460,27 @@ impl State {
         if is_unused && !std::mem::replace(&mut self.table.is_complete, true) {
             self.replica.propose(encode(&self.table));
         }
+    }
+
+    fn adopt(&mut self, readers: &BTreeSet<String>, host: &dyn Host) {
+        if self.term.is_some() && !self.has_adopted {
+            let (present, before) = (self.present(), self.table.commits.len());
+            self.has_adopted = self.table.adopt(readers, &present, host).is_some();
+            if self.table.commits.len() != before {
+                self.raise_revision();
+                self.replica.propose(encode(&self.table));
+            }
+        }
+    }
+
+    /// See [`Table::follow_confirmation`].
+    pub fn follow_confirmation(&mut self, group: &str, place: Option<Place>) -> Result<(), Refusal> {
+        let place = place.filter(|_| self.has_adopted).ok_or(ResponseError::CoordinatorLoadInProgress)?;
+        let outcome = self.table.follow_confirmation(group, place);
+        if outcome.map_err(|why| Refusal::new(ResponseError::GroupAuthorizationFailed, why))? {
+            self.replica.propose(encode(&self.table));
+        }
+        Ok(())
     }
 
     fn raise_revision(&mut self) -> Revision {
@@ -469,6 +514,7 @@ impl State {
         if choosers.retain(now, |group| starts.open_offer(group).is_some(), |group| self.groups.contains_key(group)) {
             self.replica.propose(encode(&self.table));
         }
+        self.arrivals.handle_timeout(now);
         self.questions.retain(|(_, question)| question.strong_count() > 0);
         self.askers.retain(|group| self.term.is_none() || self.groups.contains_key(group));
         self.unread.retain(|group| self.groups.contains_key(group));
@@ -478,13 +524,14 @@ impl State {
         }
     }
 
-    fn obey(&mut self, order: Order, host: &dyn Host) -> Result<()> {
+    fn obey(&mut self, order: Order, host: &dyn Host, is_named: impl Fn(&str) -> bool) -> Result<()> {
         match order {
             Order::Set { group, offset } => {
                 ensure!((1..=NAME_BYTES_MAX).contains(&group.len()), "a group's name has 1 to {NAME_BYTES_MAX} bytes");
                 let (extent, end) = self.extent.and_then(|it| Some((it, it.end?))).context("it is catching up")?;
                 ensure!(!extent.lacks(offset), "a group can go on from offset {} to {end}", extent.start);
-                if let Some(confirmed) = host.confirmation(&group) {
+                if is_named(&group) {
+                    let confirmed = host.place(&group).context("it is catching up")?.confirmed;
                     // The last commit's confirmation may still be on its way.
                     let committed = self.table.commits.get(&group).map(|it| it.offset).filter(|&it| it <= end);
                     let released = confirmed.max(committed.unwrap_or(0));
@@ -493,11 +540,12 @@ impl State {
                         "that group is in `readers`, and has released all before offset {released} for pruning; \
                          read those records again under another group's name"
                     );
+                    host.set_place(&group, offset)?;
                 }
                 self.with_group(&group, |members, _| *members = Group::default());
                 tracing::warn!(group, offset, "an operator has set a consumer group's offset");
                 self.set_at.insert(group.clone(), Instant::now());
-                self.table.set(&group, Commit { offset, metadata: String::new() });
+                self.table.set(&group, Commit::at(offset));
             }
             Order::Forget { group } => {
                 ensure!(!self.groups.contains_key(&group), "that group has members");
@@ -541,10 +589,6 @@ mod tests {
             None
         }
 
-        fn confirmation(&self, _: &str) -> Option<u64> {
-            None
-        }
-
         fn revisions(&self) -> Option<Revisions> {
             None
         }
@@ -559,7 +603,8 @@ mod tests {
     #[test]
     fn members_become_current_without_the_sender_so_that_one_may_then_die() {
         let hosts = [0, 1, 2].map(|own| Arc::new(CutOff(Mutex::new(Seat { own, members: 3, term: 0, leader: None }))));
-        let members = hosts.clone().map(|host| Coordinator::open(host, Arc::new(SimDisk::default())).unwrap());
+        let members =
+            hosts.clone().map(|host| Coordinator::open(host, Arc::new(SimDisk::default()), BTreeSet::new()).unwrap());
         for (term, alive) in [(1, &members[..]), (2, &members[1..])] {
             for host in &hosts {
                 *host.0.lock().unwrap() = Seat { term, leader: Some(3 - alive.len()), ..host.seat() };

@@ -71,7 +71,12 @@ impl Starts {
 
     /// Whether the group could now choose without leaving a trace.
     pub fn needs_offer(&self, group: &str) -> bool {
-        !self.contains(group) && !self.is_shed(group)
+        !self.has_begun(group)
+    }
+
+    /// Whether it has had a choice.
+    pub fn has_begun(&self, group: &str) -> bool {
+        self.contains(group) || self.is_shed(group)
     }
 
     /// The ends that a group without a known start was offered, and whether that was in an earlier generation.

@@ -55,6 +55,12 @@ pub struct Profile {
     pub rebalance_timeout_ms: i32,
 }
 
+impl Commit {
+    pub fn at(offset: u64) -> Commit {
+        Commit { offset, metadata: String::new() }
+    }
+}
+
 impl Table {
     /// The only way in which a client changes an offset. Clients and networks reorder commits, and nothing tells a late
     /// one from a deliberate step back. So going back takes an operator.
@@ -82,7 +88,7 @@ impl Table {
         if let Some(commit) = self.commits.get(group) {
             return Ok(Some(commit.clone()));
         }
-        Ok(self.starts.offset(group, present)?.map(|offset| Commit { offset, metadata: String::new() }))
+        Ok(self.starts.offset(group, present)?.map(Commit::at))
     }
 
     /// Whether a member may have the partition, and could begin to read it without leaving a trace here.

@@ -72,10 +72,21 @@ pub struct Readers {
     pub answered: u64,
     /// This incarnation or term has taken in the sender's copy of the confirmations.
     pub has_recalled: bool,
+    pub has_inherited: bool,
     /// The records are final, since the sender is being given them for the next receiver.
     pub is_leaving: bool,
     /// Why each name's last reader was not served, since its last reset or new holder.
     pub turned_away: BTreeMap<String, ConfirmError>,
+}
+
+/// Where a named reader goes on that keeps no place of its own.
+#[derive(Clone, Copy, Debug)]
+pub struct Place {
+    pub confirmed: u64,
+    /// No later confirmation can have been lost, and no rollback or false claim awaits an operator.
+    pub is_certain: bool,
+    /// The last receiver has stopped in good order, and this one has begun with its records.
+    pub is_handed_over: bool,
 }
 
 /// How far the stream goes.
@@ -96,6 +107,15 @@ impl Receiver {
     pub fn recalled_confirmation(&self, reader: &str) -> Option<u64> {
         let is_known = self.readers.has_recalled && self.confirmations().contains_key(reader);
         Some(self.progress.latest(reader).confirmed).filter(|&it| is_known && it <= self.ledger.position())
+    }
+
+    /// `None` as for [`Receiver::recalled_confirmation`].
+    pub fn place(&self, reader: &str) -> Option<Place> {
+        let is_in_doubt = self.is_set_back(reader)
+            || self.forgotten_confirmations(reader).is_some()
+            || self.backfiller.retention.refusals.readers.contains_key(reader);
+        let confirmed = self.recalled_confirmation(reader)?;
+        Some(Place { confirmed, is_certain: !is_in_doubt, is_handed_over: self.readers.has_inherited })
     }
 
     /// How far that reader's confirmations outlast a crash, a failover and the loss of a data folder.
@@ -135,7 +155,7 @@ impl Receiver {
     /// machine then has nothing to doubt. Call it until it says that there is nothing left to wait for, and then stop.
     pub fn leave(&mut self) -> bool {
         self.readers.is_leaving = true;
-        !self.progress.has_holders() || self.backfiller.has_sender_taken_farewell() != Some(false)
+        self.backfiller.has_sender_taken_farewell() != Some(false)
     }
 
     pub(super) fn check_staying(&self) -> Result<(), ConfirmError> {
@@ -202,6 +222,7 @@ impl Receiver {
             && let Some(records) = self.backfiller.farewell_of(last_session)
         {
             self.progress.inherit(&records);
+            self.readers.has_inherited = true;
         }
     }
 
