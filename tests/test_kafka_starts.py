@@ -371,6 +371,7 @@ def test_a_group_in_readers_never_asks_for_an_end(stack: ExitStack, folder: Path
     """So it skips nothing, whatever its `auto.offset.reset` and its `client.id`, and no late answer can move it."""
     site, asked, release = Site(stack, folder, stream={"readers": ["desk"]}), threading.Event(), threading.Event()
     fill(site, 5)
+    assert settled(site.bare("receiver").committed, "scada") == (0, -1)
     delay_first_question(site, asked, release)
     for count in [5, 10]:
         with site.consumer("desk", {"auto.offset.reset": "latest"}) as consumer:

@@ -20,11 +20,14 @@ since the question may be on its way. That time is cut to half of the shortest r
 
 The client's bug still bites if the question comes later than that, if the receiver restarts meanwhile, or if the program itself gives up the partition. A wait without end would expel
 each member that never asks, such as one that seeks. And the stray question and fetch are those of a deliberate seek to the beginning, which names no group. So no broker can refuse them.
-An independent review saw the same against librdkafka's own mock broker, with ListOffsets 3 s late. It is listed among the limits.
+An independent review saw the same against librdkafka's own mock broker, with ListOffsets 3 s late.
+
+[A group in `readers`](named-kafka-group-has-two-places.md) is told its confirmation, and so never asks. For any other the bug is open. Answering the late question with the group's commit would take a guess from the
+`client.id`, and would give a wrong end to every program that shares it, and to the member's own question for the watermarks.
 
 ## Test
 
-`test_librdkafka_keeps_the_partition_while_it_asks_for_an_end` and `test_a_group_stays_where_it_has_committed_if_another_joins...` in `tests/test_kafka_starts.py`. With its long delay, the second allows the client's own seek, and no other.
+`test_librdkafka_keeps_the_partition_while_it_asks_for_an_end` and `test_a_group_stays_where_it_has_committed_if_another_joins...` in `tests/test_kafka_starts.py`. With its long delay, the second is expected to fail.
 
 ## Cost
 

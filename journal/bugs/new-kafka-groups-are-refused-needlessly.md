@@ -13,3 +13,8 @@
   Taking a first fetch without a question for a seek would give a group with `auto.offset.reset=error` the offset of any neighbour that resumes.
 - **Test.** Three in `tests/test_kafka_starts.py`, from `test_a_start_that_was_missed_on_an_empty_stream...` on.
 - **Cost.** A [neighbour](kafka-group-gets-a-neighbours-start.md) that is cut off with the member now passes for its reader.
+
+## What is open
+
+[A group in `readers`](named-kafka-group-has-two-places.md) needs no `client.id` of its own. Any other with a default one is still refused if it restarts before its first commit, since a neighbour's fetch looks the same.
+`test_any_other_group_goes_on_where_it_began_under_a_default_client_id` in `tests/test_kafka_starts.py` is expected to fail.
