@@ -13,7 +13,6 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
-use std::process::Stdio;
 use std::sync::Arc;
 
 use scree_base::{Incarnation, NodeId};
@@ -23,7 +22,7 @@ use scree_mesh::{Docket, Evidence};
 use scree_net::{Cookie, Preambles};
 
 use crate::groups::{RECEIVERS, SENDERS};
-use crate::mesh::{Mesh, NODES, Process, advised_order, lines, wait_until};
+use crate::mesh::{Mesh, NODES, advised_order, lines, wait_until};
 use crate::status::{await_noted_as_saved, checkpoint_position, segments};
 use crate::storage::replace_disk;
 
@@ -163,13 +162,13 @@ fn a_rollback_of_format_5_still_refuses_its_readers_and_one_reset_is_enough() {
         }
         assert!(mesh.succeed("read", "") == lines(1..=4) + &lines(105..=108));
         mesh.fail("read --from 7", "", "rolled back");
-        mesh.fail("read --as scada --exclusive --marks", "", "rolled back");
+        mesh.fail("read --as scada --exclusive --marks --exec cat", "", "rolled back");
         // That group has also lost most of its members, which is a second reason.
         if is_lone {
             mesh.succeed("reset-reader scada", "");
-            let mut read = mesh.command("read --as scada --exclusive --marks");
-            let mut read = Process(read.stdout(Stdio::piped()).spawn().unwrap());
-            let printed = std::io::read_to_string(read.0.stdout.take().unwrap()).unwrap();
+            fs::write(mesh.path("act"), "tee printed | stdbuf -oL cut -f1").unwrap();
+            mesh.succeed("read --as scada --exclusive --marks --exec sh act", "");
+            let printed = fs::read_to_string(mesh.path("printed")).unwrap();
             assert!(printed.lines().map(|line| &line[..2]).eq(["5:", "6:", "7:", "8:"]), "{printed}");
         }
     }
