@@ -37,6 +37,7 @@ mod producer;
 mod progress;
 mod reader;
 mod reader_client;
+mod rejection;
 mod reply;
 mod silence;
 mod start;
