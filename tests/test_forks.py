@@ -1,12 +1,15 @@
 """The Python package in a forked child."""
 
+import os
 import pickle
 import subprocess
 import sys
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 import scree
-from conftest import PATIENCE_S
+from conftest import PATIENCE_S, ROOT, PlainMesh
 from scripted import Scripted
 from test_groups import Groups
 
@@ -194,3 +197,73 @@ def test_the_size_of_the_programs_own_stacks_is_left_alone(stack, monkeypatch):
 def test_no_thread_of_a_closed_client_is_left(stack):
     after = "while len(os.listdir('/proc/self/task')) > 1: __import__('time').sleep(0.05)"
     assert fork(stack, before="producer.close(); reader.close()", child="pass", after=after) == "works\n"
+
+
+# The first lookup holds a lock, as glibc's do for a moment, until the program has had time to fork.
+LOCKING_RESOLVER = b"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <netdb.h>
+#include <pthread.h>
+#include <unistd.h>
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static int calls;
+int getaddrinfo(const char *name, const char *port, const struct addrinfo *hints, struct addrinfo **found) {
+    pthread_mutex_lock(&lock);
+    if (!calls++ && write(100, "!", 1)) usleep(HOLD_US);
+    pthread_mutex_unlock(&lock);
+    return ((typeof(&getaddrinfo))dlsym(RTLD_NEXT, "getaddrinfo"))(name, port, hints, found);
+}
+"""
+
+
+@pytest.mark.parametrize(("hold_us", "words"), [(100_000, "works"), (1_000_000_000, "lookup")])
+def test_a_child_never_waits_for_good_for_its_parents_lookup(
+    stack: ExitStack, folder: Path, monkeypatch: pytest.MonkeyPatch, hold_us: int, words: str
+) -> None:
+    """Nor does the fork."""
+    program = """
+import os, signal, sys, threading, scree
+locked, locking = os.pipe()
+os.dup2(locking, 100)
+threading.Thread(target=scree.Reader, args=[sys.argv[1]], daemon=True).start()
+os.read(locked, 1)
+if os.fork() == 0:
+    signal.alarm(100)
+    try:
+        print("works", next(scree.Reader(sys.argv[1])).position, flush=True)
+    except scree.Unreachable as error:
+        print(error, flush=True)
+    os._exit(0)
+os._exit(os.wait()[1] != 0)
+"""
+    build = ["cc", "-shared", "-fPIC", f"-DHOLD_US={hold_us}", "-xc", "-", "-o", folder / "resolver.so"]
+    subprocess.run(build, input=LOCKING_RESOLVER, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(folder / "resolver.so"))
+    assert words in run(program, Scripted(stack).address.replace("127.0.0.1", "localhost"))
+
+
+@pytest.mark.parametrize("is_checkout", [False, True])
+def test_a_daemon_that_has_closed_its_descriptors_makes_clients_that_leave_its_sockets_alone(
+    stack: ExitStack, monkeypatch: pytest.MonkeyPatch, is_checkout: bool
+) -> None:
+    if is_checkout:
+        monkeypatch.setenv("PYTHONPATH", str(ROOT / "clients/python"), prepend=os.pathsep)
+    child = """os.closerange(3, 1024)
+        ends = [end for _ in range(8) for end in __import__("socket").socketpair()]
+        [end.send(b"mine") for end in ends]; use(*connect()); [end.recv(4) for end in ends]"""
+    assert fork(stack, before="producer.close(); reader.close()", child=child, after="") == "works\n"
+
+
+def test_green_threads_of_eventlet_wait_side_by_side(plant: PlainMesh) -> None:
+    program = """
+import eventlet
+eventlet.monkey_patch()
+import sys, scree
+reading = eventlet.spawn(lambda: next(scree.Reader(sys.argv[2])))
+eventlet.sleep(0.5)
+with scree.Producer(sys.argv[1], "desk") as producer:
+    producer.send(b"open")
+print(reading.wait().payload.decode())
+"""
+    assert run(program, plant.sender_api, plant.receiver_api) == "open\n"

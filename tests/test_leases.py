@@ -3,6 +3,7 @@
 import json
 import os
 import pty
+import select
 import signal
 import subprocess
 import sys
@@ -17,7 +18,7 @@ import pytest
 import scree
 from conftest import PATIENCE_S, PlainMesh, eventually, run_scree, start
 from puppet import Puppet
-from scree.scree_pb2 import ReadResponse
+from scree.scree_pb2 import PollRequest, PollResponse, ReadResponse
 from test_handovers import PlainReader, await_listener, censor, first_position, kill, send
 from test_pipelines import (
     EXCLUSIVE,
@@ -112,6 +113,20 @@ def test_a_slow_command_keeps_the_lease_through_a_restart_with_a_heartbeat_in_th
     holder.answer(mark)
     send(plant, 1)
     assert take_command(holder).startswith(b"2:")
+
+
+@pytest.mark.parametrize("pause_s", [2, 9])
+def test_and_through_a_pause_of_the_receiver(plant: PlainMesh, stack: ExitStack, pause_s: int) -> None:
+    send(plant, 1)
+    puppet(stack, plant).take()
+    standby, receiver = puppet(stack, plant, stderr=subprocess.PIPE), plant.processes["receiver"]
+    assert b"standing by" in standby.read.stderr.readline()
+    stack.callback(receiver.send_signal, signal.SIGCONT)
+    for _ in range(18 // pause_s):
+        receiver.send_signal(signal.SIGSTOP)
+        time.sleep(pause_s)
+        receiver.send_signal(signal.SIGCONT)
+        assert not select.select([standby.lines], [], [], 2)[0]
 
 
 @pytest.mark.parametrize("batch", ["1", "7"])
@@ -314,6 +329,25 @@ def test_and_so_does_the_time_limit(plant: PlainMesh, stack: ExitStack, folder: 
     with suspender.suspended(holder.read):
         time.sleep(15)
     assert holder.read.wait(10) == 1
+
+
+def test_the_receiver_counts_its_own_suspend_in_a_heartbeats_age(
+    plant: PlainMesh, stack: ExitStack, folder: Path
+) -> None:
+    def age_ms() -> int:
+        return poll(PollRequest(heartbeat=True), PATIENCE_S, wait_for_ready=True).heartbeat.sender_heard_ms_ago
+
+    suspender = Suspender(folder)
+    kill(plant, "receiver")
+    receiver = start(stack, plant.command("receiver"), env=suspender.environment, stderr=subprocess.DEVNULL)
+    send(plant, 1)
+    channel = stack.enter_context(grpc.insecure_channel(plant.receiver_api))
+    poll = channel.unary_unary("/scree.v1.Receiver/Poll", PollRequest.SerializeToString, PollResponse.FromString)
+    eventually(age_ms)
+    with suspender.suspended(receiver):
+        kill(plant, "sender")
+        time.sleep(10)
+    assert age_ms() >= 10_000
 
 
 def test_a_limit_on_the_size_of_files_does_not_end_a_read_into_a_pipe(plant: PlainMesh) -> None:

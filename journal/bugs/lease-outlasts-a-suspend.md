@@ -12,11 +12,11 @@ A Python gateway whose clock stood still for 6 s, as in a suspend, woke and got 
 
 ## Fix
 
-`BootTime` is `CLOCK_BOOTTIME`. It times leases, the ages of heartbeats and `--time-limit`. The guard of `scree read` goes by both that and the wall clock, where it had only the latter.
+`BootTime` is `CLOCK_BOOTTIME`. It times leases, `--time-limit`, and the ages of heartbeats at both the client and the receiver. The guard of `scree read` goes by both that and the wall clock, where it had only the latter.
 
 ## Test
 
-`test_a_lease_runs_out_in_a_suspend`, `test_and_so_does_the_time_limit` in `tests/test_leases.py`. They failed without the fix. They play the suspend with a preloaded clock. A real one was not tried.
+`test_a_lease_runs_out_in_a_suspend`, `test_and_so_does_the_time_limit`, `test_the_receiver_counts_its_own_suspend...` in `tests/test_leases.py`. They failed without the fix. They play the suspend with a preloaded clock. A real one was not tried.
 
 ## Cost
 

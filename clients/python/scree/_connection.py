@@ -2,6 +2,7 @@
 
 import logging
 import math
+import os
 import select
 import time
 from collections.abc import Callable, Sequence
@@ -15,6 +16,10 @@ _LOOK_GAP_S = 0.005
 # A signal that comes just before `poll`, or to another thread, does not end it.
 _POLL_MAX_S = 1
 _log = logging.getLogger("scree")
+
+os.register_at_fork(
+    before=_native.before_fork, after_in_parent=_native.after_fork_in_parent, after_in_child=_native.after_fork_in_child
+)
 
 
 @dataclass(frozen=True)
@@ -46,6 +51,8 @@ def wait(pending: _native.Pending, deadline: float = math.inf, obstacle: Callabl
             raise TimeoutError(obstacle())
         if (descriptor := pending.descriptor()) is None:
             time.sleep(min(left_s, _LOOK_GAP_S))
+        elif not hasattr(select, "poll"):  # Eventlet removes it, and its `select` takes any descriptor.
+            select.select([descriptor], [], [], min(left_s, _POLL_MAX_S))
         else:
             bell = select.poll()
             bell.register(descriptor, select.POLLIN)

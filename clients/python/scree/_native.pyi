@@ -12,11 +12,18 @@ __all__ = [
     "Producer",
     "Reader",
     "Ticket",
+    "after_fork_in_child",
+    "after_fork_in_parent",
+    "before_fork",
 ]
 
 ATTRIBUTES_BYTES_MAX: int
 PAYLOAD_BYTES_MAX: int
 SILENCE_MAX_MS: int
+
+def before_fork() -> None: ...
+def after_fork_in_parent() -> None: ...
+def after_fork_in_child() -> None: ...
 
 @final
 class Pending:

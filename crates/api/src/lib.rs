@@ -32,6 +32,7 @@ mod intake;
 mod leader;
 mod lease;
 mod line;
+pub mod lookups;
 mod message;
 mod producer;
 mod progress;

@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, Fuse, FutureExt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
+
+use crate::lookups::look_up;
 
 pub const PING_GAP: Duration = Duration::from_secs(2);
 pub const ANSWER_WAIT_MIN: Duration = Duration::from_secs(5);
@@ -65,7 +67,7 @@ impl Dialler {
     /// Looks the name up each time, since it may have moved. The line also ends when `succession` does.
     pub async fn dial(self, succession: BoxFuture<'static, io::Error>) -> io::Result<Line> {
         self.rota.lock().unwrap().has_untried = false;
-        let mut addresses = Vec::from_iter(lookup_host(&*self.address).await?);
+        let mut addresses = look_up(&self.address).await?;
         self.rota.lock().unwrap().sort(&mut addresses);
         let stream = connect_to_any(&addresses, ANSWER_WAIT_MIN, TcpStream::connect).await?;
         self.rota.lock().unwrap().note_reached(&addresses, stream.peer_addr()?);

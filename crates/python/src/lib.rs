@@ -1,12 +1,13 @@
 //! `scree._native`, on which `clients/python` builds. Protobuf messages cross as bytes.
 //!
-//! No call here blocks or releases the GIL, and no thread here touches Python. Whatever takes time returns a
+//! No call of a client's blocks or releases the GIL, and no thread here touches Python. Whatever takes time returns a
 //! [`Pending`](pending::Pending), for which Python waits on a pipe. So signals are handled as in any other wait, no
 //! thread of Python's holds a lock of ours at a fork, and none is ended at exit with Rust on its stack.
 #![forbid(unsafe_code)]
 
 mod connection;
 mod errors;
+mod forks;
 mod inbox;
 mod local;
 mod pending;
@@ -19,6 +20,7 @@ mod _native {
     #[pymodule_export]
     use crate::{
         connection::Connection,
+        forks::{after_fork_in_child, after_fork_in_parent, before_fork},
         pending::Pending,
         producer::{Producer, Ticket},
         reader::Reader,

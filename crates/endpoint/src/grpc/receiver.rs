@@ -1,9 +1,10 @@
 //! The service `scree.v1.Receiver`.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use scree_api::BootTime;
 use scree_api::END_TRAILER;
 use scree_api::v1::receiver_server;
 use scree_api::v1::{
@@ -117,7 +118,7 @@ impl receiver_server::Receiver for Api {
     }
 
     async fn poll(&self, request: Request<PollRequest>) -> Result<Response<PollResponse>, Status> {
-        let (arrived_at, PollRequest { heartbeat, reader, stream }) = (Instant::now(), request.get_ref());
+        let (arrived_at, PollRequest { heartbeat, reader, stream }) = (BootTime::now(), request.get_ref());
         let (heartbeat, confirmed_through, is_leased) = self
             .0
             .receiving(stream)?
@@ -172,7 +173,7 @@ fn encode_event(event: Event) -> Result<ReadResponse, Status> {
     let mut response = ReadResponse::default();
     match event {
         Event::Messages(messages) => response.messages = messages.into_iter().map(encode_message).collect(),
-        Event::Heartbeat(heartbeat) => response.heartbeat = Some(encode_heartbeat(heartbeat, Instant::now())),
+        Event::Heartbeat(heartbeat) => response.heartbeat = Some(encode_heartbeat(heartbeat, BootTime::now())),
         Event::Lease { token, from_position, is_at_end, .. } => {
             (response.fencing_token, response.from_position, response.is_at_end) = (token, from_position, is_at_end)
         }
@@ -186,7 +187,7 @@ fn encode_event(event: Event) -> Result<ReadResponse, Status> {
     Ok(response)
 }
 
-fn encode_heartbeat(Heartbeat { end, sender_heard_at, is_catching_up }: Heartbeat, as_of: Instant) -> v1::Heartbeat {
+fn encode_heartbeat(Heartbeat { end, sender_heard_at, is_catching_up }: Heartbeat, as_of: BootTime) -> v1::Heartbeat {
     let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(as_of.elapsed());
     v1::Heartbeat {
         end_position: end,

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use scree_api::LEASE;
 use tokio::sync::watch;
 
+use super::uptime::Uptime;
 use crate::call_error::{CallError, Cause};
 
 pub const STANDBY_CHECK_GAP: Duration = Duration::from_millis(25);
@@ -14,7 +15,11 @@ const FIRST_RENEWAL_WAIT: Duration = Duration::from_millis(400);
 
 /// Those of one term of a leader, or one incarnation of a lone receiver. Only for the names in the config.
 #[derive(Default)]
-pub struct Leases(HashMap<String, Name>);
+pub struct Leases {
+    names: HashMap<String, Name>,
+    /// All their times are by this clock.
+    uptime: Uptime,
+}
 
 #[derive(Default)]
 struct Name {
@@ -35,15 +40,22 @@ enum Stage {
 }
 
 impl Leases {
+    /// From now on, no lease runs while this process is held up. It needs a runtime.
+    pub fn watching_for_stalls(&mut self) -> &mut Leases {
+        self.uptime.start();
+        self
+    }
+
     /// Whether it may go to a new holder. If not, ask again after [`STANDBY_CHECK_GAP`].
     pub fn is_free(&mut self, now: Instant, name: &str) -> bool {
+        let now = self.uptime.at(now);
         now >= self.name(name).lease.get_or_insert((Stage::Presumed, now + LEASE)).1
     }
 
     /// Ends the calls that were reading, and keeps others out while the grant is being stored. The result changes at
     /// the next grant.
     pub fn displace(&mut self, now: Instant, name: &str) -> watch::Receiver<()> {
-        let Name { lease, grants, claims } = self.name(name);
+        let (now, Name { lease, grants, claims }) = (self.uptime.at(now), self.name(name));
         *lease = Some((lease.map_or(Stage::Presumed, |(stage, _)| stage), now + LEASE));
         grants.send_replace(());
         claims.send_replace(());
@@ -52,21 +64,21 @@ impl Leases {
 
     /// After one that was never renewed comes a whole one, since the readers may all be far away.
     pub fn begin(&mut self, now: Instant, name: &str) {
-        let lease = &mut self.name(name).lease;
+        let (now, lease) = (self.uptime.at(now), &mut self.name(name).lease);
         let length = if matches!(lease, Some((Stage::Renewed, _))) { FIRST_RENEWAL_WAIT } else { LEASE };
         *lease = Some((Stage::Granted, now + length));
     }
 
     pub fn renew(&mut self, now: Instant, name: &str) {
-        let Name { lease, claims, .. } = self.name(name);
+        let (now, Name { lease, claims, .. }) = (self.uptime.at(now), self.name(name));
         *lease = Some((Stage::Renewed, now + LEASE));
         claims.send_replace(());
     }
 
     /// A caller without a token passes only while no lease runs.
     pub fn check_untaken(&self, now: Instant, name: &str) -> Result<(), CallError> {
-        match self.0.get(name).and_then(|name| name.lease) {
-            Some((stage, ends_at)) if stage != Stage::Presumed && now < ends_at => Err(taken()),
+        match self.names.get(name).and_then(|name| name.lease) {
+            Some((stage, ends_at)) if stage != Stage::Presumed && self.uptime.at(now) < ends_at => Err(taken()),
             _ => Ok(()),
         }
     }
@@ -77,7 +89,7 @@ impl Leases {
     }
 
     fn name(&mut self, name: &str) -> &mut Name {
-        self.0.entry(name.to_owned()).or_default()
+        self.names.entry(name.to_owned()).or_default()
     }
 }
 

@@ -3,9 +3,9 @@
 //! Relays can delay and replay whatever it says. So only the answer to a question counts, as of when that was asked.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use scree_api::SILENCE_MAX;
+use scree_api::{BootTime, SILENCE_MAX};
 use scree_stream::{Horizon, Question, Receiver};
 
 /// However many readers want to know.
@@ -18,22 +18,22 @@ const UNANSWERED_MAX: usize = 256;
 #[derive(Default)]
 pub struct Liveness {
     /// Oldest first.
-    unanswered: VecDeque<(Question, Instant)>,
-    next_question_at: Option<Instant>,
+    unanswered: VecDeque<(Question, BootTime)>,
+    next_question_at: Option<BootTime>,
     /// The questions have gone on without a pause since then.
-    asking_since: Option<Instant>,
-    heard_at: Option<Instant>,
+    asking_since: Option<BootTime>,
+    heard_at: Option<BootTime>,
 }
 
 pub struct Heartbeat {
     pub end: u64,
-    pub sender_heard_at: Option<Instant>,
+    pub sender_heard_at: Option<BootTime>,
     pub is_catching_up: bool,
 }
 
 impl Liveness {
     /// Gives the time at which to call it again.
-    pub fn ask_if_due(&mut self, now: Instant, slack: Duration, receiver: &mut Receiver) -> Instant {
+    pub fn ask_if_due(&mut self, now: BootTime, slack: Duration, receiver: &mut Receiver) -> BootTime {
         if let Some(due) = self.next_question_at.filter(|&due| now + slack < due) {
             return due;
         }
@@ -48,7 +48,7 @@ impl Liveness {
     }
 
     /// `None` while it could raise a false alarm, since the sender has not been asked for long enough.
-    pub fn heartbeat(&mut self, now: Instant, horizon: &Horizon) -> Option<Heartbeat> {
+    pub fn heartbeat(&mut self, now: BootTime, horizon: &Horizon) -> Option<Heartbeat> {
         while let Some((_, asked_at)) = self.unanswered.pop_front_if(|(question, _)| horizon.has_answered(*question)) {
             self.heard_at = Some(asked_at);
         }

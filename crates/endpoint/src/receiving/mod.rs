@@ -9,6 +9,7 @@ pub mod locate;
 pub mod read;
 pub mod readers;
 mod timeline;
+mod uptime;
 
 use scree_base::Instant;
 use scree_stream::{Endpoint, Horizon, Receiver, Revision, Settings};

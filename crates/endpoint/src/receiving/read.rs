@@ -3,6 +3,7 @@
 use std::future::pending;
 use std::time::{Duration, Instant};
 
+use scree_api::BootTime;
 use scree_log::Span;
 use scree_stream::{
     Applicant, Appointment, Attributes, ConfirmError, Content, FencingToken, Horizon, Message, Question, Reader,
@@ -114,9 +115,9 @@ async fn beat(call: &Call, gap: Option<Duration>, responses: &mpsc::Sender<Outco
         loop {
             let ask_at = call.service.driver.drive(|it, _| {
                 let receiver = it.leadership.machine(call.term.number)?;
-                Ok::<_, CallError>(it.liveness.ask_if_due(Instant::now(), Duration::ZERO, receiver))
+                Ok::<_, CallError>(it.liveness.ask_if_due(BootTime::now(), Duration::ZERO, receiver))
             })?;
-            sleep_until(ask_at.into()).await;
+            sleep(ask_at - BootTime::now()).await;
         }
     };
     let tell = async {

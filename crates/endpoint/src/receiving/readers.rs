@@ -4,6 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use scree_api::BootTime;
 use scree_log::{Disk, Span};
 use scree_stream::{ConfirmError, FencingToken, Horizon, Question, ReadError, Receiver, Seen, Store};
 use tokio::sync::{Semaphore, watch};
@@ -178,7 +179,9 @@ impl Call {
     }
 
     pub fn with_leases<T>(&self, feed: impl FnOnce(&mut Leases, &mut Receiver) -> T) -> Result<T, CallError> {
-        self.service.driver.drive(|it, _| Ok(feed(&mut it.leases, it.leadership.machine(self.term.number)?)))
+        self.service
+            .driver
+            .drive(|it, _| Ok(feed(it.leases.watching_for_stalls(), it.leadership.machine(self.term.number)?)))
     }
 
     pub async fn off_thread<T: Send + 'static>(
@@ -216,7 +219,7 @@ impl Call {
     pub async fn heartbeat(&self) -> Result<Heartbeat, CallError> {
         loop {
             let heartbeat = self.service.driver.drive(|Receiving { leadership, liveness, .. }, _| {
-                let (now, receiver) = (Instant::now(), leadership.machine(self.term.number)?);
+                let (now, receiver) = (BootTime::now(), leadership.machine(self.term.number)?);
                 liveness.ask_if_due(now, POLL_JITTER_MAX, receiver);
                 Ok::<_, CallError>(liveness.heartbeat(now, &receiver.horizon()))
             })?;

@@ -7,9 +7,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_api::{Draft, PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, Ticket, dated_name};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::io::AsyncReadExt;
+use tokio::net::UnixStream;
 use tokio::runtime::Handle;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -99,7 +100,7 @@ impl Send {
             Some(_) => Producer::resume_with_patience(channel, name.to_owned(), Default::default(), patience),
             None => Producer::start(channel, name.to_owned()),
         };
-        let (progress, mut terminations) = (producer.progress(), signal(SignalKind::terminate())?);
+        let (progress, mut interrupts, mut terminations) = (producer.progress(), catch(SIGINT)?, catch(SIGTERM)?);
         // The producer bounds the tickets that have no answer.
         let (tickets, issued) = mpsc::unbounded_channel();
         // An output that blocks must not keep the signals from being heard.
@@ -109,8 +110,8 @@ impl Send {
                 outcome.and(printed?)
             }
             stall = stall(progress.clone(), patience) => Err(stall),
-            _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
-            _ = terminations.recv() => Err(anyhow!("terminated")),
+            _ = interrupts.read_u8() => Err(anyhow!("interrupted")),
+            _ = terminations.read_u8() => Err(anyhow!("terminated")),
         };
         let Progress { given, skipped, saved_through, receipt, .. } = progress.borrow().clone();
         if let Err(error) = outcome {
@@ -261,4 +262,11 @@ async fn stall(mut progress: watch::Receiver<Progress>, patience: Duration) -> a
         }
     }
     std::future::pending().await
+}
+
+/// Gives a byte for each such signal, which no longer ends the process.
+fn catch(signal: i32) -> Result<UnixStream> {
+    let (news, handler) = UnixStream::pair()?;
+    signal_hook::low_level::pipe::register(signal, handler.into_std()?)?;
+    Ok(news)
 }

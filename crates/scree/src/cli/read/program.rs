@@ -6,21 +6,21 @@ use std::io::{self, PipeReader};
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::pin::pin;
-use std::process::Stdio;
+use std::process::{Child, ChildStdout, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::FutureExt;
 use futures_util::future::{FusedFuture, OptionFuture, maybe_done};
 use nix::sys::signal::{Signal, killpg};
-use rustix::process::{Pid, kill_process};
+use rustix::process::{Pid, WaitId, WaitIdOptions, kill_process, waitid};
 use rustix::stdio::dup2_stdout;
 use scree_api::v1::ReadRequest;
 use scree_api::{BootTime, Channel, LEASE, Reader};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
-use tokio::process::{Child, ChildStdout, Command};
+use tokio::net::unix::pipe;
 use tokio::sync::watch;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 
@@ -55,6 +55,7 @@ struct Supervisor {
     family: Family,
     /// What `/proc` calls the program's input.
     pipe: PathBuf,
+    has_time_limit: bool,
 }
 
 impl Program {
@@ -68,14 +69,18 @@ impl Program {
     /// Any other child of this process must have been started before.
     pub fn start(options: &Read, channel: Channel, input: PipeReader, ledger: SharedLedger) -> Result<Program> {
         let pipe = fs::read_link(format!("/proc/self/fd/{}", input.as_raw_fd())).context("cannot look into /proc")?;
-        let supervisor = Supervisor { ledger: ledger.clone(), family: Family::found()?, pipe };
-        let warden =
-            Command::from(helper("ward")).arg("--").args(&options.exec).stdin(input).stdout(Stdio::piped()).spawn();
+        let supervisor = Supervisor {
+            ledger: ledger.clone(),
+            family: Family::found()?,
+            pipe,
+            has_time_limit: options.time_limit.is_some(),
+        };
+        let warden = helper("ward").arg("--").args(&options.exec).stdin(input).stdout(Stdio::piped()).spawn();
         let warden = warden.context("cannot start the process that ends the program with this one")?;
         // The last run may have ended before it had confirmed what this one goes on after.
         let opening = options.after.clone().filter(|it| it.mark.is_some()).map(|it| Place { token: None, ..it });
         let ((done, to_confirm), (report, signal)) = (watch::channel(opening), watch::channel(None));
-        let (parent, ending) = (id_of(&warden).expect("it has not been waited for"), ledger.clone());
+        let (parent, ending) = (Pid::from_child(&warden), ledger.clone());
         // No signal reaches the program's group by itself. The lease lasts until the exit, or a standby would work beside it.
         catch(move |signal| {
             report.send_replace(Some(signal));
@@ -134,7 +139,7 @@ impl Supervisor {
             never = &mut watching => match never {},
             Err(error) = &mut answering => Err(error),
             exit = await_exit(&mut warden) => exit,
-            error = self.await_overdue() => Err(error),
+            error = self.await_overdue(), if self.has_time_limit => Err(error),
         };
         self.ledger.end();
         if outcome.is_ok() && !answering.is_terminated() {
@@ -155,7 +160,7 @@ impl Supervisor {
     }
 
     async fn take_marks(&self, output: ChildStdout, done: watch::Sender<Option<Place>>) -> Result<()> {
-        let (mut output, mut line) = (BufReader::new(output), Vec::new());
+        let (mut output, mut line) = (BufReader::new(pipe::Receiver::from_owned_fd(output.into())?), Vec::new());
         while (&mut output).take(ANSWER_BYTES_MAX).read_until(b'\n', &mut line).await? > 0 {
             let mark = String::from_utf8_lossy(line.trim_ascii()).into_owned();
             if !mark.is_empty() {
@@ -200,8 +205,8 @@ impl Supervisor {
     async fn kill(&self, warden: &mut Child) {
         let (began_at, mut hint) = (Instant::now(), Some("the program cannot be killed, so the read waits for it"));
         loop {
-            warden.try_wait().ok();
-            let spared = id_of(warden).inspect(|&it| _ = kill_process(it, rustix::process::Signal::CONT));
+            let spared = matches!(warden.try_wait(), Ok(None)).then(|| Pid::from_child(warden));
+            spared.inspect(|&it| _ = kill_process(it, rustix::process::Signal::CONT));
             if self.family.sweep(spared) && spared.is_none() {
                 return;
             }
@@ -217,14 +222,13 @@ impl Supervisor {
 }
 
 async fn await_exit(warden: &mut Child) -> Result<()> {
-    let status = warden.wait().await?;
+    // The id stays taken, since this wait may be dropped.
+    let id = Pid::from_child(warden);
+    spawn_blocking(move || waitid(WaitId::Pid(id), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).map(drop)).await??;
+    let status = warden.wait()?;
     ensure!(status.code().is_some(), "the process that ends the program with this one has died ({status})");
     ensure!(status.success(), "the program has failed ({status})");
     Ok(())
-}
-
-fn id_of(child: &Child) -> Option<Pid> {
-    Pid::from_raw(child.id()?.try_into().ok()?)
 }
 
 /// Each confirmation takes a sync, so it is of the latest mark only.
