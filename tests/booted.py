@@ -229,7 +229,7 @@ class Deployment:
         self.await_well()
 
     def at(self, port: int) -> str:
-        return ",".join(f"{it.address}:{port + 10 * seat}" for seat, it in enumerate(self.senders))
+        return addresses(self.senders, port)
 
     def await_well(self) -> None:
         eventually(lambda: self.desk.run(f"scree status --at {self.at(7402)} {OPERATOR}").returncode == 0)
@@ -239,8 +239,12 @@ class Deployment:
 
     def read(self, options: str = "") -> list[str]:
         return self.desk.must(
-            f"scree read --at {self.receiver.address}:7401 {OPERATOR} {options} 2> errors"
+            f"scree read --at {addresses(self.receivers, 7401)} {OPERATOR} {options} 2> errors"
         ).splitlines()
+
+
+def addresses(members: list[Machine], first_port: int) -> str:
+    return ",".join(f"{it.address}:{first_port + 10 * seat}" for seat, it in enumerate(members))
 
 
 @pytest.fixture

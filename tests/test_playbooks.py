@@ -9,7 +9,7 @@ pytestmark = pytest.mark.timeout(900)
 
 
 def test_a_member_that_replaces_another_refuses_whom_the_others_do(desk):  # noqa: F811
-    site = Deployment(desk, senders=3)
+    site = Deployment(desk, members=3)
     site.sign_by_playbook()
     desk.must_play("deploy")
     desk.must("scree access init --dir other")
@@ -23,7 +23,8 @@ def test_a_member_that_replaces_another_refuses_whom_the_others_do(desk):  # noq
     desk.must_play("deploy", "--limit sender-1")
     desk.must("""mv unsigned mesh/sender.1; scree member --dir mesh replace sender.1 --key keys/sender.1.pub \
         --address 10.213.0.9:7414 --peer-address 10.213.0.9:7416""")
-    desk.must(f"scree publish mesh/membership --at {site.receiver.address}:7403 {OPERATOR} --force --wait 1 || true")
+    # The new member cannot confirm it yet.
+    desk.run(f"scree publish mesh/membership --at 10.213.0.3:7422 {OPERATOR} --wait 10")
     desk.must_play("deploy", "--limit sender-1")
     site.await_well()
     handover = f"scree group handover --to sender.1 --at {site.at(7402)} {OPERATOR}"

@@ -29,6 +29,9 @@ def test_a_reload_revokes_beside_a_dead_disk(site, drop_in):
     sender.move_to_disk("history", "/srv/history")
     sender.must(f"cd /etc/systemd/system; mkdir {SENDER}.service.d; echo '[Service]\n{drop_in}' > $_/disk.conf")
     site.start()
+    sender.must(f"systemctl kill -s KILL {SENDER}")
+    eventually(lambda: sender.must(f"systemctl show --value -p NRestarts {SENDER}") == "1\n")
+    site.await_well()
     sender.fail_disk("/srv/history")
     assert site.send("before", PLANT).returncode == 0
     sender.run(f"{site.revoke_plant} /etc/scree/sender/config.toml; systemctl reload {SENDER}")
