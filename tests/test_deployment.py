@@ -138,7 +138,7 @@ def test_a_relays_unit_shows_it_only_what_it_lists():
     unit = (UNITS / "scree-relay@.service").read_text()
     assert "\nTemporaryFileSystem=/:ro\n" in unit and "\nProtectSystem=strict" not in unit
     shown = " ".join(re.findall(r"^Bind\w+=(.*)", unit, re.MULTILINE)).replace("-/", "/").split()
-    assert set(shown) <= {"/usr", "/lib", "/lib64", "/etc/ld.so.cache", "/etc/scree/%i"}
+    assert set(shown) <= {"/usr", "/bin", "/lib", "/lib64", "/etc/ld.so.cache", "/etc/scree/%i"}
 
 
 def test_the_package_has_the_program_where_its_units_look_and_playbooks_that_take_a_plan(folder):

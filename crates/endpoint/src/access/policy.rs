@@ -103,8 +103,9 @@ impl Policy {
 
     /// The same for all policies that have the same `revoked` and `client_ca`, in whatever order and spelling.
     pub(super) fn digest(&self) -> String {
-        let authorities = BTreeSet::from_iter(self.authorities.iter().map(|authority| &authority[..]));
-        fingerprint(&scree_base::encode(&(BTreeSet::from_iter(&self.revoked), authorities)))
+        let trust = lock(&self.trust);
+        let authorities = BTreeSet::from_iter(trust.authorities.iter().map(|authority| &authority[..]));
+        fingerprint(&scree_base::encode(&(BTreeSet::from_iter(&trust.revoked), authorities)))
     }
 
     /// Adds those entries of the config's list that are well formed.

@@ -11,13 +11,16 @@ const MOUNTED: &str = "/proc/self/mounts";
 /// Fails if the machine is set up to mount a disk at or above `folder`, and has not.
 pub fn ensure_mounted(folder: &Path) -> io::Result<()> {
     let Ok(mounted) = fs::read(MOUNTED) else { return Ok(()) };
-    let planned = mount_points(&fs::read(FSTAB).unwrap_or_default()).into_iter().chain(units_mount_points());
-    let (folder, mounted) = (resolve(&std::path::absolute(folder)?), mount_points(&mounted));
-    // A root that was changed to a plain folder is in no table.
-    let mut above = planned.filter(|point| point.parent().is_some() && folder.starts_with(point));
-    let Some(point) = above.find(|point| !mounted.contains(point)) else { return Ok(()) };
+    let planned = [mount_points(&fs::read(FSTAB).unwrap_or_default()), units_mount_points()].concat();
+    let Some(point) = awaited(&std::path::absolute(folder)?, planned, &mount_points(&mounted)) else { return Ok(()) };
     let advice = format!("mount it, or take it out of {FSTAB} or {MOUNT_UNITS}");
     Err(io::Error::new(ErrorKind::NotConnected, format!("the disk for {} is not mounted: {advice}", point.display())))
+}
+
+fn awaited(folder: &Path, planned: Vec<PathBuf>, mounted: &[PathBuf]) -> Option<PathBuf> {
+    let folder = resolve(folder);
+    // A root that was changed to a plain folder is in no table.
+    planned.into_iter().find(|point| point.parent().is_some() && folder.starts_with(point) && !mounted.contains(point))
 }
 
 /// Of a table in the format of fstab(5).
@@ -38,4 +41,27 @@ fn units_mount_points() -> Vec<PathBuf> {
 fn resolve(path: &Path) -> PathBuf {
     let real = |above: &Path| Some(above.canonicalize().ok()?.join(path.strip_prefix(above).ok()?));
     path.ancestors().find_map(real).unwrap_or_else(|| path.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_awaits_only_a_disk_that_is_planned_above_it_and_not_mounted() {
+        let scratch = tempfile::tempdir().unwrap();
+        let top = scratch.path().canonicalize().unwrap();
+        let (disk, name) = (top.join("a disk"), format!("{}/a\\040disk", top.display()));
+        fs::create_dir(&disk).unwrap();
+        std::os::unix::fs::symlink(&disk, top.join("link")).unwrap();
+        let fstab = format!("/dev/a / ext4\n# {}\n/dev/b none swap\n/dev/c\t{name}/ xfs nofail", top.display());
+        let awaited = |folder, mounted: &str| {
+            awaited(&top.join(folder), mount_points(fstab.as_bytes()), &mount_points(mounted.as_bytes()))
+        };
+        for folder in ["a disk", "a disk/sender", "link/sender"] {
+            assert_eq!(awaited(folder, ""), Some(disk.clone()));
+            assert_eq!(awaited(folder, &format!("/dev/c {name} xfs rw 0 0")), None);
+        }
+        assert_eq!(awaited("a disk.anchor", ""), None);
+    }
 }
