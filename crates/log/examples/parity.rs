@@ -51,7 +51,7 @@ fn commit(log: &Log) -> io::Result<Vec<Duration>> {
 
 /// Gives the CPU time that it has taken.
 fn tend(log: &Log, has_parity: bool, is_over: &AtomicBool) -> io::Result<Duration> {
-    let (mut keeper, mut tended_bytes) = (ParityKeeper::new(log), 0);
+    let (mut keeper, mut tended_bytes) = (ParityKeeper::new(log, true, None), 0);
     while !is_over.load(Ordering::Relaxed) {
         thread::sleep(TEND_PERIOD);
         log.tend()?;

@@ -92,16 +92,21 @@ impl Log {
         offcut: &Offcut,
         mut visit: impl FnMut(Record, Option<Tag>) -> io::Result<()>,
     ) -> io::Result<bool> {
+        let (log, owned) = (self.clone(), offcut.clone());
         let mut scanner = match self.disk().open_to_read(&offcut.name()) {
             Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => return Ok(false),
             file => Scanner::new(file?, offcut.segment.id.salt),
-        };
+        }
+        .or_else(move |unmended_until| {
+            let mended = Mended::open_loose(log.disk(), &owned.segment, &owned.name(), unmended_until)?;
+            Ok(mended.map(|mended| Box::new(mended) as _))
+        });
         while let Some(entry) = scanner.next(offcut.segment.bytes)? {
             if is_within(&entry.record, Some(offcut.span())) {
                 visit(entry.record, entry.tag)?;
             }
         }
-        Ok(scanner.bad_until == 0)
+        Ok(scanner.blind_until() == 0)
     }
 
     /// Keeps records that no segment has, as a cut would. They follow on from each other, and no client knew `salt`.
@@ -121,6 +126,10 @@ impl Log {
             Cut::Void => self.disk().remove(&offcut.name()),
             _ => self.disk().rename(&offcut.name(), &Offcut { cut, ..offcut.clone() }.name()),
         };
-        or_if_gone(judged, ())
+        or_if_gone(judged, ())?;
+        if cut == Cut::Void {
+            self.remove_parity_of_offcut(&offcut.segment);
+        }
+        Ok(())
     }
 }

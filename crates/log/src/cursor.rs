@@ -44,6 +44,20 @@ impl Log {
             Ok(found.map(|record| record.span.first - 1))
         })
     }
+
+    /// Reads one segment from the device, whichever others hold its positions, and notes what it lacks.
+    pub(crate) fn read_through(&self, segment: &Segment) -> io::Result<()> {
+        let mut cursor = Cursor::uncached(self, segment.id.first);
+        while cursor.position <= segment.last {
+            let found = cursor.scan(segment)?.map(|entry| entry.record.span);
+            let lacked = Span::new(cursor.position, found.map_or(segment.last, |it| segment.last.min(it.first - 1)));
+            if !lacked.is_empty() {
+                self.index().note_damage(segment.id, lacked, cursor.was_scan_blind);
+            }
+            cursor.position = found.map_or(segment.last, |it| it.last) + 1;
+        }
+        Ok(())
+    }
 }
 
 impl Cursor {

@@ -41,6 +41,10 @@ pub trait Disk: Send + Sync {
     fn free_bytes(&self) -> Option<u64> {
         None
     }
+    /// The part of that into which the log may grow, since some may be [kept for others](crate::AtFloor).
+    fn room_bytes(&self) -> Option<u64> {
+        self.free_bytes()
+    }
 }
 
 /// Writes may be lost or torn by a power cut until [`File::sync`] has returned.

@@ -11,27 +11,30 @@ pub struct Files {
     pub(crate) sealed: Vec<Segment>,
     /// Open or set aside, each with its salt.
     pub(crate) unsealed: Vec<(String, u64)>,
-    /// Parity without a segment, and copies of segments that a crash has cut short. They may hold what has been pruned.
+    /// Copies that a crash has cut short. They may hold what has been pruned.
     pub(crate) strays: Vec<String>,
+    /// Parity without a sealed segment.
+    pub(crate) orphans: Vec<String>,
 }
 
 impl Files {
     pub fn list(disk: &dyn Disk) -> io::Result<Files> {
         let (mut sealed, mut unsealed) = (Vec::new(), Vec::new());
-        let mut strays = BTreeSet::new();
+        let (mut strays, mut parity) = (Vec::new(), BTreeSet::new());
         for name in disk.list()? {
             match Segment::from_sealed_name(&name) {
                 Some(segment) => sealed.push(segment),
-                None if [PARITY, DRAFT, ".open.new", ".aside.new"].iter().any(|it| name.ends_with(it)) => {
-                    strays.insert(name);
+                None if name.ends_with(PARITY) => _ = parity.insert(name),
+                None if [DRAFT, ".open.new", ".aside.new", ".parity.new"].iter().any(|it| name.ends_with(it)) => {
+                    strays.push(name);
                 }
                 None => unsealed.extend(salt_of_unsealed_name(&name).map(|salt| (name, salt))),
             }
         }
         sealed.sort_unstable_by_key(Segment::name_parts);
         unsealed.sort_unstable();
-        sealed.iter_mut().for_each(|segment| segment.has_parity = strays.remove(&segment.parity_name()));
-        Ok(Files { sealed, unsealed, strays: strays.into_iter().collect() })
+        sealed.iter_mut().for_each(|segment| segment.has_parity = parity.remove(&segment.parity_name()));
+        Ok(Files { sealed, unsealed, strays, orphans: parity.into_iter().collect() })
     }
 
     pub(crate) fn has_parity(&self, segment: &Segment) -> bool {

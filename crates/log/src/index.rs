@@ -23,9 +23,11 @@ pub(crate) struct Index {
     harmed: BTreeSet<SegmentId>,
     bytes: u64,
     bytes_with_parity: u64,
-    /// Sealed, and without parity or with some that is damaged.
-    parity_due: BTreeSet<SegmentId>,
-    /// They have needed their parity, and are to be written anew.
+    /// Sealed, and without parity.
+    bare: BTreeSet<SegmentId>,
+    /// Their parity is damaged, or lasting damage has used up some of its checks.
+    weak: BTreeSet<SegmentId>,
+    /// They have needed their parity. Only a new file or their removal ends that.
     flawed: BTreeSet<SegmentId>,
     rewrites: u64,
     pub signposts: Signposts,
@@ -52,17 +54,29 @@ impl Index {
         self.rewrites
     }
 
-    /// The newest.
-    pub fn parity_due(&self) -> Option<&Segment> {
-        self.get(*self.parity_due.last()?)
+    /// The newest first.
+    pub fn bare(&self) -> impl Iterator<Item = &Segment> {
+        self.bare.iter().rev().filter_map(|&id| self.get(id))
     }
 
-    pub fn flawed(&self) -> Option<&Segment> {
-        self.get(*self.flawed.first()?)
+    pub fn weak(&self) -> impl Iterator<Item = &Segment> {
+        self.weak.iter().filter_map(|&id| self.get(id))
+    }
+
+    pub fn flawed(&self) -> impl Iterator<Item = &Segment> {
+        self.flawed.iter().filter_map(|&id| self.get(id))
     }
 
     pub fn is_flawed(&self, id: SegmentId) -> bool {
         self.flawed.contains(&id)
+    }
+
+    /// Whether other segments than that one hold all of these positions.
+    pub fn is_held_elsewhere(&self, id: SegmentId, spans: &Spans) -> bool {
+        spans.iter().all(|span| {
+            let others = self.overlapping(span).filter(|it| it.id != id).map(|it| it.damaged.gaps_in(it.shown()));
+            Spans::from_iter(Vec::from_iter(others).iter().flat_map(Spans::iter)).gaps_in(span).is_empty()
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -124,7 +138,7 @@ impl Index {
 
     pub fn note_sealed(&mut self, id: SegmentId) {
         self.segments.entry(id).and_modify(|segment| (segment.sealed, segment.is_aside) = (true, false));
-        self.note_parity_due(id);
+        self.bare.extend(self.segments.get(&id).filter(|it| !it.has_parity).map(|it| it.id));
     }
 
     pub fn set_parity(&mut self, id: SegmentId, has_parity: bool) {
@@ -132,15 +146,17 @@ impl Index {
         let [before, after] = [segment.has_parity, has_parity].map(|has| if has { segment.bytes } else { 0 });
         self.bytes_with_parity = self.bytes_with_parity.saturating_sub(before).saturating_add(after);
         segment.has_parity = has_parity;
-        self.note_tried(id);
-        if !has_parity {
-            self.note_parity_due(id);
+        self.weak.remove(&id);
+        // A file that a start has set aside may yet change.
+        if !has_parity && segment.sealed && !segment.is_aside {
+            self.bare.insert(id);
+        } else {
+            self.bare.remove(&id);
         }
     }
 
-    /// A file that a start has set aside may yet change.
-    pub fn note_parity_due(&mut self, id: SegmentId) {
-        self.parity_due.extend(self.segments.get(&id).filter(|it| it.sealed && !it.is_aside).map(|it| it.id));
+    pub fn note_weak(&mut self, id: SegmentId) {
+        self.weak.extend(self.segments.get(&id).filter(|it| it.has_parity).map(|it| it.id));
     }
 
     pub fn note_flawed(&mut self, id: SegmentId) {
@@ -152,9 +168,8 @@ impl Index {
         self.rewrites += 1;
     }
 
-    /// Nothing more is to be done about its parity for now.
-    pub fn note_tried(&mut self, id: SegmentId) {
-        self.parity_due.remove(&id);
+    /// It has been read through, and whatever it lacks now counts as damage.
+    pub fn note_beyond_mending(&mut self, id: SegmentId) {
         self.flawed.remove(&id);
     }
 
@@ -195,7 +210,8 @@ impl Index {
 
     pub fn remove(&mut self, id: SegmentId) {
         self.set_parity(id, false);
-        self.note_tried(id);
+        self.bare.remove(&id);
+        self.flawed.remove(&id);
         if let Some(segment) = self.segments.remove(&id) {
             self.bytes = self.bytes.saturating_sub(segment.bytes);
             self.harmed.remove(&id);

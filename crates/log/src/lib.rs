@@ -55,7 +55,7 @@ pub use record::{RECORD_BYTES_MAX, Record, Tag};
 pub use recovery::unvouched;
 pub use register::Register;
 pub use ring::{Ring, RingContents};
-pub use salvage::{is_damage, is_full, or_if_gone, replace};
+pub use salvage::{AtFloor, is_damage, is_full, or_if_gone, replace};
 pub use segment::Writer;
 pub use sim::SimDisk;
 pub use slate::{Slate, take_sealed};

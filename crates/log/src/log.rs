@@ -35,6 +35,8 @@ struct Shared {
     renaming: Mutex<()>,
     /// Files that have yet to be removed.
     strays: Mutex<Vec<String>>,
+    /// Parity of files that are set aside, or were missing at the start.
+    orphans: Mutex<Vec<String>>,
     may_have_offcuts: AtomicBool,
     is_unsynced: AtomicBool,
 }
@@ -58,7 +60,7 @@ impl Log {
     /// `origin` is that of the files which this start makes.
     pub fn open_with_unconfirmed(
         disk: Arc<dyn Disk>,
-        Files { sealed: mut segments, unsealed, strays }: Files,
+        Files { sealed: mut segments, unsealed, strays, orphans }: Files,
         segment_bytes: u64,
         seed: [u8; 32],
         origin: Origin,
@@ -95,6 +97,7 @@ impl Log {
             finished: Mutex::default(),
             renaming: Mutex::default(),
             strays: strays.into(),
+            orphans: orphans.into(),
             may_have_offcuts: true.into(),
             is_unsynced: false.into(),
         })))
@@ -149,6 +152,12 @@ impl Log {
         let index = self.index();
         let (segment, held) = (index.holders_of(position).next()?.shown(), index.held().around(position)?);
         Some(Span::new(segment.first.max(held.first), segment.last.min(held.last)))
+    }
+
+    /// The positions of the segment that goes furthest.
+    pub fn newest(&self) -> Option<Span> {
+        let (reach, index) = (self.reach(), self.index());
+        index.overlapping(Span::new(reach, reach)).map(Segment::shown).filter(|it| it.contains(reach)).min_by_key(|it| it.first)
     }
 
     /// The highest position that was ever synced, even if it has been damaged since. What is hidden does not count.
@@ -219,12 +228,17 @@ impl Log {
     /// Of the segments in which rot cannot be mended from this folder. Those that are being written are among them.
     pub fn bytes_without_parity(&self) -> u64 {
         let index = self.index();
-        index.bytes().saturating_sub(index.bytes_with_parity())
+        index.bytes().saturating_sub(index.bytes_with_parity()).saturating_add(index.weak().map(|it| it.bytes).sum())
     }
 
     /// The name of a file that has been read only with the help of its parity, and is not yet written anew.
     pub fn flawed_file(&self) -> Option<String> {
-        self.index().flawed().map(Segment::sealed_name)
+        self.index().flawed().next().map(Segment::sealed_name)
+    }
+
+    /// The positions of all such files.
+    pub fn flawed(&self) -> Spans {
+        self.index().flawed().map(Segment::span).collect()
     }
 
     /// How many segments this start has written anew from their parity.
@@ -347,6 +361,10 @@ impl Log {
         &self.0.may_have_offcuts
     }
 
+    pub(crate) fn orphans(&self) -> &Mutex<Vec<String>> {
+        &self.0.orphans
+    }
+
     pub(crate) fn index(&self) -> MutexGuard<'_, Index> {
         lock(&self.0.index)
     }
@@ -380,13 +398,10 @@ impl Log {
         self.disk().rename(DRAFT, &name).map(|()| note(&mut self.index()))
     }
 
-    /// A failure holds up no pruning. Each tending tries again.
-    pub(crate) fn remove_parity(&self, segment: &Segment) {
-        if self.index().get(segment.id).is_some_and(|it| it.has_parity) {
-            self.index().set_parity(segment.id, false);
-            let left = Some(segment.parity_name()).filter(|name| !remove(self.disk(), name));
-            lock(&self.0.strays).extend(left);
-        }
+    /// Each tending tries again.
+    pub(crate) fn remove_or_retry(&self, name: String) {
+        let left = Some(name).filter(|name| !remove(self.disk(), name));
+        lock(&self.0.strays).extend(left);
     }
 
     /// A reader that lags would otherwise bring back for good what [`Log::evict_before`] has let go.
@@ -465,15 +480,11 @@ impl Log {
             return Ok(());
         }
         let id = SegmentId { first: old.id.first.max(last + 1), ..old.id };
-        let (disk, name) = (self.disk(), Offcut { cut, segment: Segment::new(id, old.last, old.bytes) }.name());
+        let (disk, offcut) = (self.disk(), Offcut { cut, segment: Segment::new(id, old.last, old.bytes) });
+        self.hand_parity_to(old, &offcut.segment)?;
         let kept = match id == old.id {
-            true => disk.rename(&old.sealed_name(), &name),
-            false => match disk.link(&old.sealed_name(), &name) {
-                Err(error) if error.kind() != ErrorKind::AlreadyExists => {
-                    disk.open_to_read(&old.sealed_name()).and_then(|file| salvage::copy_to(&*file, disk, &name))
-                }
-                _ => disk.sync(),
-            },
+            true => disk.rename(&old.sealed_name(), &offcut.name()),
+            false => salvage::link_or_copy(disk, &old.sealed_name(), &offcut.name()),
         };
         self.note_offcut();
         or_if_gone(kept, ())
@@ -486,7 +497,7 @@ impl Log {
     fn shorten(&self, old: Segment, last: u64) -> io::Result<()> {
         assert!(old.sealed, "an appender is still at work in {}", old.span());
         let _renaming = lock(&self.0.renaming);
-        if old.id.first > last {
+        if old.id.first > last && !lock(self.orphans()).contains(&old.parity_name()) {
             self.remove_parity(&old);
         }
         let has_parity = self.index().get(old.id).is_some_and(|it| it.has_parity);

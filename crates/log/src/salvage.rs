@@ -1,6 +1,7 @@
 //! Getting past sectors that cannot be read. They are taken for zeros, which no checksum lets through, so all that
 //! deals with rot deals with them too.
 
+use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
@@ -22,6 +23,30 @@ pub fn is_damage(error: &io::Error) -> bool {
 pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
+
+/// A write was refused to keep room for others. It [`is_full`], but the disk is not, so nothing is deleted for its sake.
+#[derive(Debug)]
+pub struct AtFloor;
+
+impl AtFloor {
+    pub fn is_cause_of(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|inner| inner.is::<AtFloor>())
+    }
+}
+
+impl From<AtFloor> for io::Error {
+    fn from(cause: AtFloor) -> io::Error {
+        io::Error::new(ErrorKind::StorageFull, cause)
+    }
+}
+
+impl fmt::Display for AtFloor {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("what is left of it is kept for the site's other streams")
+    }
+}
+
+impl std::error::Error for AtFloor {}
 
 /// An operator may have deleted a file to make room.
 pub fn or_if_gone<T>(result: io::Result<T>, value: T) -> io::Result<T> {
@@ -96,6 +121,14 @@ pub(crate) fn overwrite(
 ) -> io::Result<()> {
     let write = || disk.create(name).and_then(|file| file.write_at(offset, bytes).and_then(|()| file.sync()));
     write().or_else(|error| if is_damage(&error) { renew().and_then(|()| write()) } else { Err(error) })
+}
+
+/// Gives a file that no longer changes a second name, and returns once that is synced.
+pub(crate) fn link_or_copy(disk: &dyn Disk, from: &str, to: &str) -> io::Result<()> {
+    match disk.link(from, to) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => copy_to(&*disk.open_to_read(from)?, disk, to),
+        _ => disk.sync(),
+    }
 }
 
 pub(crate) fn copy_to(old: &dyn File, disk: &dyn Disk, name: &str) -> io::Result<()> {

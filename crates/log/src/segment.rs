@@ -109,6 +109,10 @@ impl Segment {
     }
 }
 
+pub(crate) fn first_of_parity_name(name: &str) -> Option<u64> {
+    split_version(name).1.split_once('-')?.0.parse().ok()
+}
+
 /// The name of a file that may still be written to. It does not depend on the content, so it can be made early.
 pub(crate) fn open_name(salt: u64) -> String {
     format!("{salt:016x}.open")

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use crate::record::Scanner;
+use crate::parity::files::{lacked_in, share_parity};
 use crate::recovery::{Contents, contents};
 use crate::segment::{Segment, split_version, with_version};
 use crate::{Disk, Files, Spans};
@@ -52,7 +52,11 @@ fn sift(disk: &dyn Disk, salt: u64, names: &[String]) -> io::Result<()> {
         let (version, plain) = split_version(name);
         if !kept.insert(version) {
             let free = (1..).find(|&version| taken.insert(version)).expect("a folder has fewer files");
-            disk.rename(name, &with_version(free, plain))?;
+            let renamed = with_version(free, plain);
+            if let Some((old, new)) = Segment::from_sealed_name(name).zip(Segment::from_sealed_name(&renamed)) {
+                share_parity(disk, &old, &new)?;
+            }
+            disk.rename(name, &renamed)?;
         }
         disk.sync()?;
     }
@@ -61,9 +65,6 @@ fn sift(disk: &dyn Disk, salt: u64, names: &[String]) -> io::Result<()> {
 
 fn read(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<Contents> {
     let Some(segment) = Segment::from_sealed_name(name) else { return contents(disk.open_to_read(name)?, salt) };
-    let (mut scanner, mut intact) = (Scanner::new(disk.open_uncached(name)?, salt), Spans::default());
-    while let Some(entry) = scanner.next(segment.bytes)? {
-        intact.insert(entry.record.span);
-    }
+    let intact = lacked_in(disk.open_uncached(name)?, &segment)?.gaps_in(segment.span());
     Ok(Contents { claimed: Some(segment.span()), intact })
 }

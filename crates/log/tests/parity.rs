@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use scree_log::{Appender, Cursor, Cut, Disk, Log, LooseFile, ParityKeeper, Record, SimDisk, Span};
+use scree_log::{Appender, Cursor, Cut, Disk, Log, LooseFile, ParityKeeper, Record, SimDisk, Span, drop_earlier_versions};
 
 const SEGMENT_BYTES: u64 = 1 << 20;
 const PAGE: u64 = 4096;
@@ -40,7 +40,7 @@ impl Rig {
 
     fn open(disk: &SimDisk, records: u64) -> Rig {
         let log = Log::open(Arc::new(disk.clone()), SEGMENT_BYTES, [u8::from(records > 0); 32]).unwrap();
-        Rig { disk: disk.clone(), keeper: ParityKeeper::new(&log), log, records }
+        Rig { disk: disk.clone(), keeper: ParityKeeper::new(&log, true, None), log, records }
     }
 
     fn step(&mut self, count: usize) {
@@ -227,10 +227,182 @@ fn parity_outlasts_a_cut_and_goes_with_its_segment() {
     rig.log.drop_oldest().unwrap();
     rig.step(1);
     assert_eq!(rig.names(""), [""; 0]);
+}
 
-    let rig = Rig::with_parity(10);
-    rig.disk.remove(&rig.names(".log")[0]).unwrap();
-    assert_eq!(Rig::open(&rig.disk, 10).names(""), [""; 0]);
+#[test]
+fn the_parity_of_a_file_that_is_away_for_a_start_stays_until_pruning_has_passed_it() {
+    let rig = Rig::with_parity(100);
+    let name = rig.names(".log").remove(0);
+    rig.rot(&name, PAGE, PAGE);
+    rig.disk.rename(&name, "away").unwrap();
+    Rig::open(&rig.disk, 100).log.drop_orphans(0).unwrap();
+    rig.disk.rename("away", &name).unwrap();
+    assert_eq!(Rig::open(&rig.disk, 100).unreadable(), []);
+    rig.disk.remove(&name).unwrap();
+    Rig::open(&rig.disk, 100).log.drop_orphans(1).unwrap();
+    assert_eq!(rig.names(""), [""; 0]);
+}
+
+#[test]
+fn what_is_set_aside_keeps_its_parity_for_as_long_as_it_stays() {
+    for last in [0, 40] {
+        let rig = Rig::with_parity(100);
+        rig.rot(&rig.names(".log")[0], 90 * PAGE, PAGE);
+        rig.log.cut_after(last, Cut::Doubtful).unwrap();
+        let rig = Rig::open(&rig.disk, last);
+        rig.log.drop_oldest().and_then(|()| rig.log.drop_orphans(100)).unwrap();
+        let (offcut, aside) = (rig.log.offcuts().unwrap().remove(0), Vec::from_iter((last + 1..=100).map(record)));
+        assert!(LooseFile::from_name(&offcut.name()).unwrap().read(&rig.disk).unwrap().intact == aside);
+        let mut found = Vec::new();
+        let visit = |record| {
+            found.push(record);
+            Ok(())
+        };
+        assert!(rig.log.read_offcut(&offcut, visit).unwrap() && found == aside);
+        rig.log.judge_offcut(&offcut, Cut::Void).unwrap();
+        assert_eq!(rig.names(""), [""; 0]);
+    }
+}
+
+/// The file's name claims more than it has, so neither version makes the other needless.
+#[test]
+fn a_version_that_gets_another_name_keeps_its_parity() {
+    let rig = Rig::with_parity(100);
+    let name = rig.names(".log").remove(0);
+    let (whole, later) = (rig.content(&name), name.replacen("0100-", "0101-", 1));
+    rig.disk.create(&later).unwrap().write_at(0, &whole).unwrap();
+    rig.rot(&later, 5 * PAGE, PAGE);
+    rig.rot(&name, 50 * PAGE, 2 * PAGE + 9000);
+    drop_earlier_versions(&rig.disk).unwrap();
+    let names = rig.names(".log");
+    assert!(names.len() == 2 && names.iter().all(|it| rig.disk.open(&parity_of(it)).is_ok()), "{names:?}");
+}
+
+fn parity_of(name: &str) -> String {
+    LooseFile::from_name(name).unwrap().parity_name().unwrap()
+}
+
+/// After a restart nothing remembers the flaw.
+#[test]
+fn the_parity_of_a_rotten_file_does_not_make_way_and_the_flaw_shows_until_there_is_room() {
+    for (was_full, makes_parity) in [(false, true), (true, true), (true, false)] {
+        let rig = Rig::with_parity(500);
+        let name = rig.names(".log").remove(0);
+        let whole = rig.content(&name);
+        rig.rot(&name, PAGE, PAGE);
+        let mut rig = Rig::open(&rig.disk, 500);
+        rig.keeper = ParityKeeper::new(&rig.log, makes_parity, None);
+        rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+        rig.keeper.make_way(was_full);
+        rig.step(MANY_STEPS);
+        assert_eq!((rig.names(".parity"), rig.log.flawed_file()), (vec![parity_of(&name)], Some(name.clone())));
+        assert_eq!(rig.unreadable(), []);
+        rig.disk.set_capacity(None);
+        rig.step(1);
+        assert!(rig.content(&name) == whole && rig.log.flawed().is_empty());
+    }
+}
+
+#[test]
+fn a_rewrite_that_fails_leaves_the_flaw_in_sight() {
+    let mut rig = Rig::with_parity(100);
+    rig.rot(&rig.names(".log")[0], PAGE, PAGE);
+    assert_eq!(rig.unreadable(), []);
+    rig.disk.use_up_quota();
+    rig.step(2);
+    assert!(!rig.log.flawed().is_empty());
+}
+
+#[test]
+fn a_flawed_file_that_loses_its_parity_has_damage() {
+    let mut rig = Rig::with_parity(100);
+    rig.rot(&rig.names(".log")[0], PAGE, PAGE);
+    assert_eq!(rig.unreadable(), []);
+    rig.disk.remove(&rig.names(".parity")[0]).unwrap();
+    rig.step(1);
+    assert!(rig.log.flawed().is_empty() && !rig.log.damaged().is_empty());
+}
+
+/// Each block is tried, also those that intact records share with the damage.
+#[test]
+fn a_file_whose_damage_has_been_backfilled_gets_parity_that_works() {
+    for (has_read_errors, restarts) in [(false, false), (true, false), (false, true)] {
+        let mut rig = Rig::with_parity(60);
+        let name = rig.names(".log").remove(0);
+        match has_read_errors {
+            true => (0..12).for_each(|block| rig.disk.spoil_sector(&name, block * PAGE + 100)),
+            false => rig.rot(&name, 0, 12 * PAGE),
+        }
+        let lacked = rig.unreadable();
+        let old = rig.content(&parity_of(&name));
+        rig.step(MANY_STEPS);
+        assert!(rig.content(&parity_of(&name)) == old && rig.log.bytes_without_parity() == rig.log.bytes());
+        let mut filler = Appender::background(&rig.log);
+        filler.append(&Vec::from_iter(lacked.into_iter().map(record))).unwrap();
+        filler.finish();
+        rig.log.tend().unwrap();
+        if restarts {
+            rig = Rig::open(&rig.disk, 60);
+            assert_eq!(rig.unreadable(), []);
+        }
+        rig.step(MANY_STEPS);
+        assert_eq!(rig.log.bytes_without_parity(), 0);
+        for block in 12..rig.disk.open(&name).unwrap().size().unwrap().div_ceil(PAGE) {
+            let copy = Rig::open(&rig.disk.snapshot(), 60);
+            copy.write(&name, block * PAGE, &[0; 10]);
+            copy.write(&name, (block + 1) * PAGE - 10, &[0; 10]);
+            assert_eq!(copy.unreadable(), [], "{block}");
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn a_run_of_3_percent_is_mended_in_a_file_of_any_length(records in 1..220u64, place in 0.0..1.0) {
+        let rig = Rig::with_parity(records);
+        let name = rig.names(".log").remove(0);
+        let bytes = rig.content(&name).len() as u64;
+        rig.rot(&name, (bytes as f64 * place) as u64 | (PAGE - 1), bytes * 3 / 100);
+        prop_assert!(rig.unreadable().is_empty());
+    }
+}
+
+/// The manual asks for `keep_bytes`, its parity, the window and four files. The window is left out here.
+#[test]
+fn a_disk_of_the_manuals_size_has_parity_and_one_without_room_for_that_is_never_full() {
+    const KEEP: u64 = 40 * SEGMENT_BYTES;
+    for (capacity, has_room) in [(KEEP + KEEP / 25 + 4 * SEGMENT_BYTES, true), (KEEP + 7 * SEGMENT_BYTES / 2, false)] {
+        let disk = SimDisk::default();
+        disk.set_capacity(Some(capacity));
+        let log = Rig::open(&disk, 0).log;
+        let (mut keeper, mut appender) = (ParityKeeper::new(&log, true, Some(KEEP)), Appender::background(&log));
+        for position in 1..=1500 {
+            appender.append(&[Record { span: Span::new(position, position), body: vec![7; 60_000].into() }]).unwrap();
+            keeper.make_way(false);
+            while log.bytes_after_oldest() >= KEEP {
+                log.drop_oldest().unwrap();
+            }
+            while log.tend().unwrap() {}
+            keeper.step(60_000);
+            assert!(!has_room || log.bytes_without_parity() < 3 * SEGMENT_BYTES);
+        }
+        assert_eq!(keeper.lacks_room(), !has_room);
+    }
+}
+
+#[test]
+fn parity_comes_back_as_soon_as_a_disk_that_was_full_has_room() {
+    let mut rig = Rig::with_parity(700);
+    rig.disk.set_capacity(Some(rig.disk.used_bytes()));
+    rig.keeper.make_way(true);
+    rig.step(1);
+    assert!(rig.keeper.lacks_room());
+    rig.disk.set_capacity(None);
+    rig.keeper.make_way(true);
+    rig.step(2);
+    assert!(rig.log.bytes_without_parity() == 0 && !rig.keeper.lacks_room());
 }
 
 #[test]

@@ -38,6 +38,10 @@ pub struct Report {
     pub log_bytes: u64,
     /// The part of that in which this end could not mend rot by itself. The file that is being written always counts.
     pub bytes_without_parity: u64,
+    /// That is over two files, and stays so until the disk has more room.
+    pub lacks_room_for_parity: bool,
+    /// The positions of the files that have rotted, and that are whole only with their parity until they are written anew.
+    pub flawed: Spans,
     /// How many damaged files this process has mended from their parity.
     pub mended_files: u64,
     /// This end needs nothing up to here, since it or the receiver has pruned it.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use scree_log::{Disk, File, LooseFile, Ring, Syncing};
+use scree_log::{AtFloor, Disk, File, LooseFile, Ring, Syncing};
 use scree_stream::{Settings, ring_bytes_max};
 
 /// A log beyond its `keep_bytes` may hold this many times what it leaves free. So the largest is the first to stop.
@@ -133,6 +133,10 @@ impl Disk for Yielding<Arc<dyn Disk>> {
     }
 
     fn free_bytes(&self) -> Option<u64> {
+        self.real.free_bytes()
+    }
+
+    fn room_bytes(&self) -> Option<u64> {
         self.floor.room_bytes()
     }
 }
@@ -145,10 +149,7 @@ impl File for Yielding<Box<dyn File>> {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let growth = (offset + bytes.len() as u64).saturating_sub(self.real.size()?);
         if growth > 0 && self.floor.room_bytes().is_some_and(|room| room < growth) {
-            return Err(io::Error::new(
-                io::ErrorKind::StorageFull,
-                "what is left of it is kept for the site's other streams",
-            ));
+            return Err(AtFloor.into());
         }
         self.real.write_at(offset, bytes)
     }

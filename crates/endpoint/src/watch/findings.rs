@@ -119,6 +119,8 @@ impl Facts<'_> {
         ];
         let last = [
             self.one_copy(),
+            self.flawed(),
+            self.no_parity(),
             self.uncopied_evidence(),
             self.moved_anchor(),
             self.fallback(),
@@ -345,6 +347,19 @@ impl Facts<'_> {
         // A catch-up implies one copy, and is only worth a second finding if there is a known hole.
         let is_backfilling = *only_one_copy && (*state != State::CatchingUp || !missing.without(lost).is_empty());
         is_backfilling.then(|| warning("one_copy", words.to_owned()))
+    }
+
+    fn flawed(&self) -> Option<Finding> {
+        let spans = list(self.report.flawed.iter().map(|span| (span.first, span.last)))?;
+        let found = format!("The log's files with positions {spans} have rotted, and are whole only with their parity.");
+        let advice = "Replace no disk until they are written anew. If this lasts, make room for two log files.";
+        Some(warning("file_flawed", format!("{found} {advice}")))
+    }
+
+    fn no_parity(&self) -> Option<Finding> {
+        let bytes = self.report.lacks_room_for_parity.then_some(self.report.bytes_without_parity)?;
+        let found = format!("The disk has no room for the parity of {bytes} bytes of the log, so rot there needs a backfill.");
+        Some(warning("no_room_for_parity", format!("{found} Make room, or lower `keep_bytes`.")))
     }
 
     fn uncopied_evidence(&self) -> Option<Finding> {

@@ -15,9 +15,10 @@ use crate::{File, register};
 /// Two checks to 64 blocks are 3.1%. One would not do for a page that straddles two blocks of a short file.
 const ROWS_MAX: usize = 64;
 const CHECKS_MAX: usize = 2;
+/// Of a segment: the run of damage that its parity mends, wherever that begins.
+const RUN_PERCENT: usize = 3;
 
-/// It follows from the segment's length.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Shape {
     pub block_bytes: usize,
     pub blocks: usize,
@@ -26,7 +27,15 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// That of new parity. A run that begins within a block touches one more, so a short file may need a column more.
     pub fn of(segment: &Segment) -> Shape {
+        let narrowest = Shape::narrowest(segment);
+        let touched = (segment.bytes as usize / 100 * RUN_PERCENT + RUN_PERCENT).div_ceil(PAGE_BYTES) + 1;
+        Shape { columns: narrowest.columns.max(touched.div_ceil(CHECKS_MAX)), ..narrowest }
+    }
+
+    /// That of all parity of format 6.
+    fn narrowest(segment: &Segment) -> Shape {
         let block_bytes = (segment.bytes as usize).clamp(1, PAGE_BYTES);
         let blocks = (segment.bytes as usize).div_ceil(block_bytes);
         Shape { block_bytes, blocks, columns: blocks.div_ceil(ROWS_MAX), checks: blocks.min(CHECKS_MAX) }
@@ -54,15 +63,27 @@ pub struct Table {
 }
 
 impl Table {
-    /// `None` if it is damaged, or of another segment.
-    pub fn read(file: &dyn File, segment: &Segment) -> io::Result<Option<Table>> {
-        let shape = Shape::of(segment);
+    /// `None` if it is damaged, or of another segment. The number of its checks says which shape the file has.
+    pub fn read(file: &dyn File, segment: &Segment) -> io::Result<Option<(Shape, Table)>> {
+        let mut outcome = Ok(None);
+        for shape in [Shape::of(segment), Shape::narrowest(segment)] {
+            match Table::read_as(file, segment, shape) {
+                Ok(Some(table)) => return Ok(Some((shape, table))),
+                Ok(None) => {}
+                Err(error) => outcome = outcome.and(Err(error)),
+            }
+        }
+        outcome
+    }
+
+    /// The first position does not count, since the end of a file can be set aside under another.
+    fn read_as(file: &dyn File, segment: &Segment, shape: Shape) -> io::Result<Option<Table>> {
         let start = shape.check_bytes() as u64;
         let mut frame = vec![0; file.size()?.min(shape.file_bytes()).saturating_sub(start) as usize];
         file.read_at(start, &mut frame)?;
         let table = register::decode(&frame).and_then(|bytes| scree_base::decode::<Table>(bytes).ok());
         let lengths = (shape.blocks, shape.checks * shape.columns);
-        Ok(table.filter(|it| it.segment == identity(segment) && (it.blocks.len(), it.checks.len()) == lengths))
+        Ok(table.filter(|it| it.segment[1..] == identity(segment)[1..] && (it.blocks.len(), it.checks.len()) == lengths))
     }
 }
 
@@ -70,7 +91,7 @@ fn identity(segment: &Segment) -> [u64; 3] {
     [segment.id.first, segment.bytes, segment.id.salt]
 }
 
-/// Is given a segment's intact entries in order, and nothing else of it.
+/// Is given in order the parts of a segment that are to be covered.
 pub struct Encoder {
     shape: Shape,
     table: Table,

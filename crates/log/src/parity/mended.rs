@@ -17,7 +17,7 @@ use crate::{Disk, File, Log, is_damage, or_if_gone, salvage};
 type Blocks = Vec<(usize, Vec<u8>)>;
 
 pub struct Mended {
-    /// Is told that its segment is flawed.
+    /// Is told that its segment is flawed, or that the parity falls short.
     owner: Option<(Log, SegmentId)>,
     bytes: u64,
     shape: Shape,
@@ -63,8 +63,8 @@ impl Mended {
     ) -> io::Result<Option<Mended>> {
         let open = || {
             let parity = disk.open_uncached(&segment.parity_name())?;
-            let Some(table) = Table::read(&*parity, segment)? else { return Ok(None) };
-            let (file, shape) = (disk.open_uncached(name)?, Shape::of(segment));
+            let Some((shape, table)) = Table::read(&*parity, segment)? else { return Ok(None) };
+            let file = disk.open_uncached(name)?;
             let (bytes, rebuilt, unmended_until) = (segment.bytes, Mutex::default(), unmended_until.clone());
             Ok(Some(Mended { owner: None, bytes, shape, file, parity, table, rebuilt, unmended_until }))
         };
@@ -87,6 +87,7 @@ impl Mended {
         let Some((_, found)) = rebuilt.iter().find(|(it, _)| *it == number) else {
             let end = ((number + 1) * self.shape.block_bytes) as u64;
             self.unmended_until.fetch_max(if *has_read_errors { end } else { 0 }, Relaxed);
+            self.owner.iter().for_each(|(log, id)| log.index().note_weak(*id));
             return Ok(false);
         };
         block.copy_from_slice(found);

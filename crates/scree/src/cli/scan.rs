@@ -1,5 +1,7 @@
 //! `scree scan`
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use scree_endpoint::STREAM_FINDINGS;
@@ -8,6 +10,10 @@ use serde::Deserialize;
 
 use super::admin::{Admin, Admins, Answer, Positions};
 use super::scope::stream_name;
+
+/// A file that needed its parity is written anew at 40 MB/s, if there is room.
+const REWRITE_WAIT_MAX: Duration = Duration::from_secs(5);
+const LOOK_GAP: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Scan {
@@ -18,10 +24,12 @@ pub struct Scan {
     admins: Admins,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct Scanned {
     next: Option<u64>,
     damaged: Vec<Positions>,
+    #[serde(default)]
+    flawed: Vec<Positions>,
 }
 
 impl Scan {
@@ -48,15 +56,26 @@ impl Scan {
 
 /// Gives the words for any damage.
 fn scan(admin: &Admin, prefix: &str, holder: &str, last: u64) -> Result<Option<String>> {
-    let mut scanned = Scanned { next: Some(1), damaged: Vec::new() };
-    while let Some(first) = scanned.next {
+    let step = |first: u64| {
         let step = admin.exchange(&format!("{prefix}/scan/{first}/{last}"), Some(&[]));
-        scanned = step.with_context(|| format!("{holder} has not read its log from position {first}"))?;
+        step.with_context(|| format!("{holder} has not read its log from position {first}"))
+    };
+    let mut scanned = Scanned { next: Some(1), ..Scanned::default() };
+    while let Some(first) = scanned.next {
+        scanned = step(first)?;
     }
-    match scanned.damaged.iter().map(|it| format!("{} to {}", it.first, it.last)).join(", ") {
-        none if none.is_empty() => {
-            outln!("{holder} has read its log through position {last}, and found no damage.").map(|()| None)
-        }
-        spans => Ok(Some(format!("{holder} has damage at positions {spans}."))),
+    let deadline = Instant::now() + REWRITE_WAIT_MAX;
+    while scanned.damaged.is_empty() && !scanned.flawed.is_empty() && Instant::now() < deadline {
+        std::thread::sleep(LOOK_GAP);
+        scanned = step(last + 1)?;
     }
+    let list = |spans: &[Positions]| spans.iter().map(|it| format!("{} to {}", it.first, it.last)).join(", ");
+    if !scanned.damaged.is_empty() {
+        return Ok(Some(format!("{holder} has damage at positions {}.", list(&scanned.damaged))));
+    }
+    if !scanned.flawed.is_empty() {
+        let found = format!("{holder} has damage in the files with positions {}.", list(&scanned.flawed));
+        return Ok(Some(format!("{found} Their parity makes up for it, and they are written anew once there is room.")));
+    }
+    outln!("{holder} has read its log through position {last}, and found no damage.").map(|()| None)
 }

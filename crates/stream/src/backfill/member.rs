@@ -37,6 +37,8 @@ pub struct InGroup {
     rewrite_at: Instant,
     /// The far end waits for this position.
     far_awaited: u64,
+    /// What the receiver may lack, although it is below a low watermark or may come to be.
+    owed: Spans,
     /// Since when peers that run have left it open whether they can fill a hole, and whether that has been too long.
     undecided_since: Option<Instant>,
     is_overdue: bool,
@@ -64,6 +66,8 @@ impl Backfiller {
             damaged: Spans::default(),
             rewrite_at: Instant::default(),
             far_awaited: 0,
+            // Files may have been put back there.
+            owed: Spans::from_iter([Span::new(1, retention.watermarks.sender)]),
             undecided_since: None,
             is_overdue: false,
             unlisted: None,
@@ -130,16 +134,18 @@ impl Backfiller {
 
     /// Ends every input.
     pub fn exchange_with_peers(&mut self, now: Instant, member: &mut Member) {
-        let (watermark, is_far_pulled) = (self.watermark(), self.pull().is_some());
+        let (watermark, is_far_pulled, returned) = (self.watermark(), self.pull().is_some(), self.returned());
         let group = self.group.as_deref_mut().expect("it is a member's");
         group.stored = member.stored().map_or(0, |point| point.position);
-        group.peers.receive(now, self.role, member, &mut self.retention, &self.holes);
+        let wanted: Spans = self.holes.iter().chain(returned.iter()).collect();
+        group.peers.receive(now, self.role, member, &mut self.retention, &wanted);
         let is_undecided = !self.holes.is_empty() && group.peers.awaits_stock();
         group.undecided_since = is_undecided.then(|| group.undecided_since.unwrap_or(now));
         group.is_overdue = group.undecided_since.is_some_and(|since| now - since >= PEER_PATIENCE);
-        if !self.holes.is_empty() && !is_far_pulled {
+        if !wanted.is_empty() && !is_far_pulled {
             let hidden = self.inventory.last_hidden.iter().next_back().map_or(0, |span| span.first);
-            let holes = || self.repeats.due(now, self.holes.without(&Spans::from_iter([Span::new(1, watermark)])));
+            let pruned = || returned.gaps_in(Span::new(1, watermark));
+            let holes = || self.repeats.due(now, wanted.without(&pruned()));
             let asked = group.peers.ask(now, member.leader(), holes, [self.awaited, group.far_awaited, hidden]);
             asked.into_iter().for_each(|span| self.repeats.note_asked(now, span));
         }
@@ -224,7 +230,13 @@ impl Backfiller {
 
     /// At each tending.
     pub(super) fn announce(&mut self) {
+        let is_known = self.role == Role::Sender && self.may_prune && !self.is_receiver_short;
+        let denied = is_known.then(|| self.denied());
         if let Some(group) = self.group.as_mut() {
+            denied.iter().for_each(|denied| group.peers.tell_owed(denied));
+            let owed = denied.or(group.peers.owed.take()).unwrap_or_else(|| group.owed.clone());
+            // An operator may vouch for those at any moment.
+            group.owed = owed.iter().chain(self.inventory.untied.iter()).collect();
             group.peers.set_resting(false);
             self.far_ages = self.far_ages.take().or_else(|| group.peers.ages.take());
             if self.has_looked_for_holes {
@@ -239,6 +251,26 @@ impl Backfiller {
         let (receivers_limits, through) = (Limits::default(), self.watermark());
         let consent = Consent { confirmed: u64::MAX, receivers_limits, is_receiver_short: false, through };
         self.is_following().then_some(consent)
+    }
+
+    /// A sender's follower spares these files, so that its leader can still fetch them for the receiver.
+    pub(super) fn owed_by_follower(&self) -> Option<Spans> {
+        self.group.as_ref().filter(|group| !group.leads && self.role == Role::Sender).map(|group| group.owed.clone())
+    }
+
+    /// What the receiver lacks and a peer has, below the low watermark of this sender, which has no hole there to fill.
+    fn returned(&self) -> Spans {
+        let Some(group) = self.group.as_ref().filter(|_| self.exchange_with_lack().is_some()) else {
+            return Spans::default();
+        };
+        let offered = group.peers.offered().within(&self.inventory.held.gaps_in(self.pruned_by_sender_alone()));
+        let awaited = offered.around(group.far_awaited).map(|span| Span::new(group.far_awaited, span.last));
+        offered.within(&self.denied()).iter().chain(awaited).collect()
+    }
+
+    /// It is empty at the receiver.
+    fn pruned_by_sender_alone(&self) -> Span {
+        Span::new(self.retention.watermarks.receiver + 1, self.watermark())
     }
 
     pub fn is_following(&self) -> bool {
@@ -287,11 +319,12 @@ impl Backfiller {
 
     /// Takes back the answer that this end lacks something, unless that is true of all members. Says whether it did.
     pub(super) fn withhold_denial(&mut self, found: &mut Vec<(Backfill, Bytes)>) -> bool {
-        let watermark = self.inventory.watermarks.of(self.role);
+        let (watermark, unexcused) = (self.inventory.watermarks.of(self.role), self.pruned_by_sender_alone());
         let Some(group) = &mut self.group else { return false };
         let Some((denial, _)) = found.last_mut().filter(|(_, body)| body.is_empty()) else { return false };
         let mut lacked = group.peers.denied();
         lacked.insert(Span::new(1, watermark));
+        lacked = lacked.without(&group.peers.offered().within(&Spans::from_iter([unexcused])));
         if let Some(span) = lacked.around(denial.first) {
             denial.last = denial.last.min(span.last);
             let mut unreadable: Spans = group.peers.unreadable().collect();

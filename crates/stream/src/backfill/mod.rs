@@ -448,6 +448,8 @@ impl Backfiller {
             detail: self.failure.clone(),
             log_bytes: self.inventory.bytes,
             bytes_without_parity: self.inventory.bytes_without_parity,
+            lacks_room_for_parity: self.inventory.lacks_room_for_parity,
+            flawed: self.inventory.flawed.clone(),
             mended_files: self.inventory.mended_files,
             set_aside: self.inventory.set_aside.clone(),
             pruned_through: match self.role {
@@ -632,7 +634,7 @@ impl Backfiller {
         let saved = saved.map(|saved| saved.mark).or(self.inventory.base.as_ref().map(|base| base.mark));
         let (saved_position, consent) = (saved.map_or(0, |mark| mark.position), self.consent());
         let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);
-        let denied = self.exchange_with_lack().map(|exchange| exchange.denied.clone());
+        let denied = self.owed_by_follower().unwrap_or_else(|| self.denied());
         let tend = Tend {
             unobtainable,
             checkpoint,
@@ -644,9 +646,14 @@ impl Backfiller {
             far_ages,
             is_receiver_away: self.is_receiver_away,
             lends_room,
-            denied: denied.unwrap_or_default(),
+            denied,
         };
         Some(Chore::Tend(Box::new(tend)))
+    }
+
+    /// What the far end lacks, and has not been given although it has asked.
+    fn denied(&self) -> Spans {
+        self.exchange_with_lack().map(|exchange| exchange.denied.clone()).unwrap_or_default()
     }
 
     /// If the far end may still lack what it was denied.
@@ -656,7 +663,7 @@ impl Backfiller {
 
     fn consent(&self) -> Option<Consent> {
         let Backfiller { confirmed, receivers_limits, cleared_through: through, .. } = *self;
-        // A lone sender spares single files. Followers go by the low watermark, so a leader must not raise that.
+        // Followers of 0.6.0 spare no single files and go by the low watermark, so a leader must not raise that.
         let waits_for_disk = self.role == Role::Sender
             && self.group.is_some()
             && self.exchange_with_lack().is_some_and(|exchange| !exchange.deferred.is_empty());

@@ -37,6 +37,8 @@ pub enum PeerMessage {
         /// With the first answer to each incarnation.
         ages: Vec<Age>,
     },
+    /// From a sender's leader, after each tending at which it knows all that the receiver lacks and was not given.
+    Owed(Vec<(u64, u64)>),
 }
 
 /// What one member's folder has.
@@ -74,6 +76,7 @@ pub struct Peers {
     is_resting: bool,
     /// For the next tending.
     pub ages: Option<Vec<Age>>,
+    pub owed: Option<Spans>,
 }
 
 /// One incarnation of another member.
@@ -138,6 +141,7 @@ impl Peers {
             job: None,
             is_resting: false,
             ages: None,
+            owed: None,
         }
     }
 
@@ -172,9 +176,16 @@ impl Peers {
                     peer.delay = Duration::from_millis(clock(now).wrapping_sub(id).into()).min(PEER_DELAY_MAX);
                     self.handle_given(now, seat, (base, Span::new(first, last)), ages, blobs.collect(), holes);
                 }
+                Some(PeerMessage::Owed(spans)) if member.leader() == Some(seat) => {
+                    self.owed = Some(spans.into_iter().map(|(first, last)| Span::new(first, last)).collect());
+                }
                 _ => {}
             }
         }
+    }
+
+    pub fn tell_owed(&mut self, spans: &Spans) {
+        self.outgoing.extend(self.peers.keys().map(|&seat| (seat, PeerMessage::Owed(abridge(spans)), Vec::new())));
     }
 
     pub fn send(&mut self, member: &mut Member) {

@@ -38,7 +38,6 @@ pub struct Chores {
     fetcher: Cursor,
     scrubber: Scrubber,
     parity: ParityKeeper,
-    makes_parity: bool,
     retries: Retries,
     /// What may be in a file that the start could not read to its end, and has not been held since.
     unread_at_start: Spans,
@@ -63,8 +62,7 @@ impl Chores {
             unread_at_start,
             role,
             offcuts: Offcuts::open(&log),
-            parity: ParityKeeper::new(&log),
-            makes_parity: settings.parity,
+            parity: ParityKeeper::new(&log, settings.parity, limits.keep_bytes()),
             log,
             limits,
             memory,
@@ -145,6 +143,8 @@ impl Chores {
             unreadable: self.unreadable(&extents),
             bytes: self.log.bytes(),
             bytes_without_parity: self.log.bytes_without_parity(),
+            lacks_room_for_parity: self.parity.lacks_room(),
+            flawed: self.log.flawed(),
             mended_files: self.log.mended_files(),
             finds: self.finds(&extents),
             last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
@@ -173,7 +173,8 @@ impl Chores {
         }
         self.unread_at_start = self.unread_at_start.without(&self.log.held());
         let (reserve, appended_bytes) = (&store.0.reserve, store.0.appended_bytes.swap(0, Ordering::Relaxed));
-        self.parity.make_way(reserve.take_was_folder_full());
+        let fullness = reserve.take_fullness();
+        self.parity.make_way(fullness.is_folder_full);
         let mut released =
             Released { confirmations: tend.retention.confirmations.clone(), watermarks: self.memory.watermarks() };
         // The far end's low watermarks are stamped before they are written, since this folder may still have files
@@ -195,12 +196,11 @@ impl Chores {
         // One that was displaced while it was cut off still counts as agreed.
         self.is_overtaken = store.lone().is_some_and(|lone| lone.is_overtaken());
         let is_current = tend.consent.is_some() && !self.is_overtaken;
-        let is_full = reserve.take_was_full();
         // Nothing is backfilled below the far end's low watermark, and a full disk cannot wait for a backfill.
         let mut unobtainable = tend.unobtainable.clone();
         unobtainable.insert(Span::new(1, watermarks.of(self.role)));
-        if is_full && tend.consent.is_some() {
-            unobtainable.insert(Span::new(1, self.expired(self.limits, tend.saved_position, true)));
+        if fullness.has_refused && tend.consent.is_some() {
+            unobtainable.insert(Span::new(1, self.expired(self.limits, tend.saved_position, fullness.is_log_full())));
         }
         let outcomes = [
             checkpointed,
@@ -208,7 +208,7 @@ impl Chores {
             reserve.spend_on(|| lock(&store.0.extents).keep_spared(self.watermark(), &unobtainable)),
             reserve.spend_on(|| self.memory.keep_pruning(watermarks.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(1, needless)),
-            reserve.spend_on(|| self.prune(store, &tend, needless, is_full)),
+            reserve.spend_on(|| self.prune(store, &tend, needless, fullness.is_log_full())),
             reserve.spend_on(|| lock(&store.0.extents).prove()),
             store.lone().filter(|_| is_current).map_or(Ok(()), |lone| lone.anchor_watermarks(self.memory.watermarks())),
             store.watch_head(),
@@ -223,10 +223,8 @@ impl Chores {
         ];
         reserve.replenish(!tend.lends_room);
         let tended = store.tend_log();
-        if self.makes_parity {
-            self.parity.set_starting(self.scrubber.is_opening_files());
-            self.parity.step(appended_bytes as u64);
-        }
+        self.parity.set_starting(self.scrubber.is_opening_files());
+        self.parity.step(appended_bytes as u64);
         let spare_is_unfinished = tended?;
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
@@ -273,7 +271,10 @@ impl Chores {
             self.memory.keep_pruning(Watermarks { sender: last, receiver }, self.memory.confirmations())?;
             self.log.drop_oldest_but(&owed)?;
         }
-        Ok(())
+        // A file that is away may reach beyond the low watermark.
+        let pruned = self.watermark();
+        let is_lacked = pruned < needless && self.log.held().around(pruned + 1).is_none();
+        if is_lacked { Ok(()) } else { self.log.drop_orphans(pruned) }
     }
 
     /// Only a sealed segment is pruned or has parity, and a slow stream takes months to fill one.

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use scree_log::{Disk, is_full};
+use scree_log::{AtFloor, Disk, is_full};
 
 use super::anchor::is_of_anchor;
 use super::{OpenError, lock};
@@ -27,6 +27,22 @@ pub struct Reserve {
     is_short: AtomicBool,
     was_full: AtomicBool,
     was_folder_full: AtomicBool,
+}
+
+/// What writes have met since the last tending.
+#[derive(Clone, Copy)]
+pub struct Fullness {
+    /// One has found no room, be it at a floor or in the anchor.
+    pub has_refused: bool,
+    /// The data folder's own disk has had none, if only for the reserve.
+    pub is_folder_full: bool,
+}
+
+impl Fullness {
+    /// Nothing less lets pruning take more than it would otherwise.
+    pub fn is_log_full(self) -> bool {
+        self.has_refused && self.is_folder_full
+    }
 }
 
 impl Reserve {
@@ -68,17 +84,14 @@ impl Reserve {
 
     pub fn note_failure(&self, error: &io::Error) {
         self.was_full.fetch_or(is_full(error), Ordering::Relaxed);
-        self.was_folder_full.fetch_or(is_full(error) && !is_of_anchor(error), Ordering::Relaxed);
+        let is_of_folder = !is_of_anchor(error) && !AtFloor::is_cause_of(error);
+        self.was_folder_full.fetch_or(is_full(error) && is_of_folder, Ordering::Relaxed);
     }
 
-    /// Whether a write has found no room since the last call.
-    pub fn take_was_full(&self) -> bool {
-        self.was_full.swap(false, Ordering::Relaxed)
-    }
-
-    /// The same, but not for the anchor, which may be on another disk.
-    pub fn take_was_folder_full(&self) -> bool {
-        self.was_folder_full.swap(false, Ordering::Relaxed)
+    pub fn take_fullness(&self) -> Fullness {
+        let [has_refused, is_folder_full] =
+            [&self.was_full, &self.was_folder_full].map(|flag| flag.swap(false, Ordering::Relaxed));
+        Fullness { has_refused, is_folder_full }
     }
 
     /// Tries again with the reserve if the disk is full. What is left is taken back at once, or the log would have it.

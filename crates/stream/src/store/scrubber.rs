@@ -24,7 +24,8 @@ pub struct Scrubber {
     slices: u32,
     open_files: OpenFiles,
     /// What is left to read of the newest file. It has no parity, so it cannot wait for the end of a long pass.
-    newest: Option<Span>,
+    newest: Option<(Cursor, Span)>,
+    until_newest: u32,
     rest: u32,
     until_listing: usize,
     /// The files from this position on have yet to be opened in this start.
@@ -55,6 +56,7 @@ impl Scrubber {
             slices: 0,
             open_files,
             newest: None,
+            until_newest: SCRUB_SMALL_FILES,
             rest: 0,
             until_listing: log.files() / SCRUB_LISTED_FILES,
             unopened: Some(1),
@@ -86,17 +88,14 @@ impl Scrubber {
             self.until_listing = SCRUB_LISTING.max(self.log.files() / SCRUB_LISTED_FILES);
         }
         self.until_listing -= 1;
+        self.read_newest()?;
+        // Most of what they have is zeros, so they get only a share, and nothing waits for them.
+        if let Some(bad) = self.open_files.check(&self.log, SCRUB_BYTES / 2)? {
+            return Ok(Scrubbed::Bad(bad));
+        }
         if let Some(suspect) = self.suspects.at_or_after(0) {
             let last = self.read(suspect, bytes)?.map_or(suspect.last, |next| next - 1);
             self.suspects.remove(Span::new(suspect.first, last.min(suspect.last)));
-            return Ok(Scrubbed::Slice);
-        }
-        if !self.open_files.is_done() {
-            return Ok(self.open_files.check(&self.log, bytes)?.map_or(Scrubbed::Slice, Scrubbed::Bad));
-        }
-        if let Some(newest) = self.newest {
-            self.newest =
-                self.read(newest, bytes)?.map(|next| Span::new(next, newest.last)).filter(|it| !it.is_empty());
             return Ok(Scrubbed::Slice);
         }
         self.rest = self.rest.saturating_sub(1);
@@ -118,9 +117,25 @@ impl Scrubber {
         } else if self.slices < SCRUB_SMALL_FILES {
             return Ok(Scrubbed::Slice);
         }
-        (self.open_files, self.slices) = (OpenFiles::of(&self.log)?, 0);
-        self.newest = self.pass.and(self.log.segment_around(self.log.reach()));
+        if self.open_files.is_done() {
+            self.open_files = OpenFiles::of(&self.log)?;
+        }
+        self.slices = 0;
         Ok(Scrubbed::SmallFilesAreDue)
+    }
+
+    /// At a rate that gets through a full file between two turns.
+    fn read_newest(&mut self) -> io::Result<()> {
+        self.until_newest = self.until_newest.saturating_sub(1);
+        if self.newest.is_none() && self.until_newest == 0 {
+            self.newest = self.log.newest().map(|span| (Cursor::uncached(&self.log, span.first), span));
+            self.until_newest = SCRUB_SMALL_FILES;
+        }
+        let Some((mut cursor, span)) = self.newest.take() else { return Ok(()) };
+        let bytes = SCRUB_BYTES.max((self.log.segment_bytes() / u64::from(SCRUB_SMALL_FILES)) as usize);
+        let next = read_slice(&self.log, &mut cursor, span, bytes)?;
+        self.newest = next.map(|next| (cursor, Span::new(next, span.last))).filter(|(_, rest)| !rest.is_empty());
+        Ok(())
     }
 
     fn read(&mut self, span: Span, bytes_max: usize) -> io::Result<Option<u64>> {
@@ -135,13 +150,17 @@ pub struct Scanned {
     pub next: Option<u64>,
     /// All that this folder is known to lack through damage by now.
     pub damaged: Spans,
+    /// The files that are whole only with their parity.
+    pub flawed: Spans,
 }
 
 impl Scanned {
     /// Reads from the device, at its full speed.
     pub(super) fn of(log: &Log, span: Span) -> io::Result<Scanned> {
         let next = read_slice(log, &mut Cursor::uncached(log, span.first), span, SCAN_BYTES)?;
-        Ok(Scanned { next: next.filter(|&next| next <= span.last), damaged: log.unmended() })
+        let next = next.filter(|&next| next <= span.last);
+        log.check_parity(Span::new(span.first, next.map_or(span.last, |next| next - 1)));
+        Ok(Scanned { next, damaged: log.unmended(), flawed: log.flawed() })
     }
 }
 
@@ -183,8 +202,24 @@ mod tests {
         (1..=205).for_each(|position| appender.append(&[record(position)]).unwrap());
         disk.flip_bit(&disk.list().unwrap().into_iter().find(|name| name.ends_with(".open")).unwrap(), 8 * 5000);
         let start = Scrubber::new(&log, Spans::default(), 0);
-        let mut scrubber = Scrubber { unproven_bytes: 0, slices: SCRUB_SMALL_FILES - 1, ..start };
+        let mut scrubber = Scrubber { unproven_bytes: 0, until_newest: 1, ..start };
         (0..10).for_each(|_| _ = scrubber.scrub(0).unwrap());
         assert!(scrubber.pass.is_some() && !log.damaged().is_empty());
+    }
+
+    /// Reading the zeros takes longer than the wait here.
+    #[test]
+    fn the_zeros_of_a_large_open_file_do_not_hold_up_the_check_of_its_records() {
+        let disk = SimDisk::default();
+        let log = Log::open(Arc::new(disk.clone()), 256 << 20, [0; 32]).unwrap();
+        let mut appender = Appender::background(&log);
+        appender.append(&[Record { span: Span::new(1, 1), body: vec![7; 1000].into() }]).unwrap();
+        let name = disk.list().unwrap().remove(0);
+        disk.open(&name).unwrap().truncate(256 << 20).unwrap();
+        let mut scrubber = Scrubber::new(&log, Spans::default(), 0);
+        scrubber.scrub(0).unwrap();
+        disk.flip_bit(&name, 8 * 500);
+        (0..SCRUB_SMALL_FILES).for_each(|_| _ = scrubber.scrub(0).unwrap());
+        assert!(!scrubber.open_files.is_done() && !log.damaged().is_empty());
     }
 }

@@ -148,6 +148,6 @@ impl VerifiedExtents {
 
     fn has_lost_a_file_in(&self, span: Span) -> bool {
         let is_lost = |(&writer, &through): (&Writer, &u64)| span.contains(through) && !self.log.has_files_of(writer);
-        self.through.iter().filter(|&(&writer, _)| writer != self.log.writer()).any(is_lost)
+        self.in_use().iter().filter(|&(&writer, _)| writer != self.log.writer()).any(is_lost)
     }
 }
