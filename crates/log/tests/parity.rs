@@ -133,7 +133,7 @@ fn more_damage_than_that_costs_only_its_own_records_and_a_read_error_may_yet_pas
     let mut rig = Rig::with_parity(100);
     let name = rig.names(".log").remove(0);
     let whole = rig.content(&name);
-    [3, 20, 40].into_iter().for_each(|block| rig.disk.spoil_sector(&name, block * PAGE + 100));
+    [4, 20, 40].into_iter().for_each(|block| rig.disk.spoil_sector(&name, block * PAGE + 100));
     assert!((3..=6).contains(&rig.unreadable().len()) && rig.log.unreadable() == rig.log.damaged());
     rig.step(MANY_STEPS);
     rig.disk.heal_sectors();
@@ -338,7 +338,7 @@ fn a_file_whose_damage_has_been_backfilled_gets_parity_that_works() {
         rig.step(MANY_STEPS);
         assert!(rig.content(&parity_of(&name)) == old && rig.log.bytes_without_parity() == rig.log.bytes());
         let mut filler = Appender::background(&rig.log);
-        filler.append(&Vec::from_iter(lacked.into_iter().map(record))).unwrap();
+        lacked.into_iter().for_each(|position| filler.append(&[record(position)]).unwrap());
         filler.finish();
         rig.log.tend().unwrap();
         if restarts {

@@ -233,15 +233,14 @@ impl Backfiller {
         let is_known = self.role == Role::Sender && self.may_prune && !self.is_receiver_short;
         let denied = is_known.then(|| self.denied());
         if let Some(group) = self.group.as_mut() {
-            denied.iter().for_each(|denied| group.peers.tell_owed(denied));
-            let owed = denied.or(group.peers.owed.take()).unwrap_or_else(|| group.owed.clone());
+            let owed = denied.clone().or(group.peers.owed.take()).unwrap_or_else(|| group.owed.clone());
             // An operator may vouch for those at any moment.
             group.owed = owed.iter().chain(self.inventory.untied.iter()).collect();
             group.peers.set_resting(false);
             self.far_ages = self.far_ages.take().or_else(|| group.peers.ages.take());
             if self.has_looked_for_holes {
                 let missing = self.holes.positions() + group.damaged.positions();
-                group.peers.announce(&self.inventory, &self.retention, missing);
+                group.peers.announce(&self.inventory, &self.retention, missing, denied.as_ref());
             }
         }
     }

@@ -24,7 +24,7 @@ use crate::wire::Backfill;
 /// The first blob of a direct message between members.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
-    /// After each tending.
+    /// After each tending. A sender's leader adds a blob with all that the receiver lacks and was not given, if it knows that.
     Stock(Stock),
     /// `id` is the asker's clock, in milliseconds.
     Ask { id: u32, first: u64, last: u64 },
@@ -37,8 +37,6 @@ pub enum PeerMessage {
         /// With the first answer to each incarnation.
         ages: Vec<Age>,
     },
-    /// From a sender's leader, after each tending at which it knows all that the receiver lacks and was not given.
-    Owed(Vec<(u64, u64)>),
 }
 
 /// What one member's folder has.
@@ -166,6 +164,7 @@ impl Peers {
                     if end == Role::Sender && member.leader() == Some(seat) {
                         let own = |name: &String| (name.clone(), *retention.confirmations.get(name).unwrap_or(&0));
                         retention.confirmations = stock.confirmations.keys().map(own).collect();
+                        self.owed = blobs.next().and_then(|blob| decode::<Vec<_>>(&blob).ok()).map(|it| spans(&it));
                     }
                     peer.stock = Some(stock);
                     peer.measure(&self.base);
@@ -176,16 +175,9 @@ impl Peers {
                     peer.delay = Duration::from_millis(clock(now).wrapping_sub(id).into()).min(PEER_DELAY_MAX);
                     self.handle_given(now, seat, (base, Span::new(first, last)), ages, blobs.collect(), holes);
                 }
-                Some(PeerMessage::Owed(spans)) if member.leader() == Some(seat) => {
-                    self.owed = Some(spans.into_iter().map(|(first, last)| Span::new(first, last)).collect());
-                }
                 _ => {}
             }
         }
-    }
-
-    pub fn tell_owed(&mut self, spans: &Spans) {
-        self.outgoing.extend(self.peers.keys().map(|&seat| (seat, PeerMessage::Owed(abridge(spans)), Vec::new())));
     }
 
     pub fn send(&mut self, member: &mut Member) {
@@ -227,7 +219,7 @@ impl Peers {
     }
 
     /// Tells every peer what this member has.
-    pub fn announce(&mut self, inventory: &Inventory, retention: &Retention, missing: u64) {
+    pub fn announce(&mut self, inventory: &Inventory, retention: &Retention, missing: u64, owed: Option<&Spans>) {
         let unreadable = inventory.unreadable.iter().chain(inventory.suspects.iter()).collect();
         let (held, unreadable) = (abridge(&inventory.held), abridge(&unreadable));
         self.stocks += 1;
@@ -243,9 +235,10 @@ impl Peers {
             missing,
             shared: None,
         };
+        let owed = Vec::from_iter(owed.map(|owed| Bytes::from(encode(&abridge(owed)))));
         for (&seat, peer) in &self.peers {
             let shared = peer.stock.as_ref().map(|it| (it.base, self.base.shared_with(it.base)));
-            self.outgoing.push((seat, PeerMessage::Stock(Stock { shared, ..stock.clone() }), Vec::new()));
+            self.outgoing.push((seat, PeerMessage::Stock(Stock { shared, ..stock.clone() }), owed.clone()));
         }
     }
 
@@ -397,8 +390,12 @@ impl Peer {
 
 impl Stock {
     fn spans(&self) -> Spans {
-        self.held.iter().map(|&(first, last)| Span::new(first, last)).collect()
+        spans(&self.held)
     }
+}
+
+fn spans(pairs: &[(u64, u64)]) -> Spans {
+    pairs.iter().map(|&(first, last)| Span::new(first, last)).collect()
 }
 
 fn clock(now: Instant) -> u32 {
