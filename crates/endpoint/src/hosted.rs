@@ -1,6 +1,5 @@
 //! All streams of a site, in either role.
 
-use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -12,13 +11,12 @@ use scree_base::Verified;
 use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
 use scree_group::{Member, Roster};
 use scree_net::Identity;
-use scree_node::Config;
+use scree_node::{Config, SiteStream, StreamFile};
 use scree_stream::{Endpoint, MAIN, Receiver, Report};
 use tokio::sync::watch;
 
 use crate::call_error::{CallError, Cause};
 use crate::driver::{Role, order};
-use crate::folders::streams::{stream_config, stream_file, usual_folders};
 use crate::known_streams::KnownStreams;
 use crate::papers::Streams;
 use crate::receiving::{Receiving, readers};
@@ -66,10 +64,10 @@ pub enum Service {
 /// A stream whose declaration holds.
 pub struct Planned {
     pub slot: usize,
-    pub config: Config,
+    pub stream: SiteStream,
     pub port: Port,
     /// `main` has none.
-    pub usual_folders: Option<[PathBuf; 2]>,
+    file: Option<StreamFile>,
 }
 
 struct Standing {
@@ -152,13 +150,11 @@ impl Hosted {
         identity: &Identity,
         known: Arc<KnownStreams>,
     ) -> Result<(Hosted, Carrier, Vec<Planned>)> {
-        let (mut slots, mut numbered) = (vec![Slot::new(MAIN)], vec![0]);
-        let main =
-            Planned { slot: 0, config: config.clone(), port: Port::main_among(known.count()), usual_folders: None };
-        let (mut carrier, mut planned) = (Carrier::default(), vec![main]);
-        for name in config.endpoint()?.streams.keys() {
-            let slot = Slot::new(name);
-            match Planned::new(config, name, slots.len(), &mut carrier) {
+        let (mut slots, mut numbered, mut planned, mut carrier) =
+            (Vec::new(), Vec::new(), Vec::new(), Carrier::default());
+        for stream in config.configured_streams() {
+            let slot = Slot::new(&stream.name);
+            match Planned::new(config, stream, slots.len(), known.count(), &mut carrier) {
                 Ok(stream) => {
                     numbered.push(slots.len());
                     planned.push(stream);
@@ -379,12 +375,19 @@ impl Standing {
 }
 
 impl Planned {
-    fn new(site: &Config, name: &str, slot: usize, carrier: &mut Carrier) -> Result<Planned> {
-        let (config, usual_folders) = (stream_config(site, name)?, usual_folders(site, name)?);
-        let file = stream_file(site, name)?;
+    fn new(site: &Config, stream: SiteStream, slot: usize, streams: u8, carrier: &mut Carrier) -> Result<Planned> {
+        if stream.is_main() {
+            return Ok(Planned { slot, stream, port: Port::main_among(streams), file: None });
+        }
+        let file = stream.file()?;
         let badge = Badge { id: file.declaration.id, key: StatusKey(file.status_key) };
-        let port = carrier.add(badge, site.endpoint()?.streams[name].class.into())?;
-        Ok(Planned { slot, config, port, usual_folders: Some(usual_folders) })
+        let port = carrier.add(badge, site.endpoint()?.streams[&stream.name].class.into())?;
+        Ok(Planned { slot, stream, port, file: Some(file) })
+    }
+
+    /// Each try to open the stream looks for its anchor anew.
+    pub fn config(&self) -> Result<Config> {
+        self.file.as_ref().map_or_else(|| self.stream.config(), |file| self.stream.config_under(file))
     }
 }
 

@@ -47,7 +47,6 @@ pub use self::folders::data::{
 };
 pub use self::folders::rehearsal::{rehearse_start, starts_as_member};
 pub use self::folders::shown_stop::last_shown_stop;
-pub use self::folders::streams::{left_out_streams, stream_config, stream_file};
 use self::hosted::Hosted;
 use self::kafka::Gate;
 use self::opener::Opener;

@@ -9,7 +9,7 @@ use axum::Router;
 use scree_log::Disk;
 use scree_net::Clock;
 use scree_node::process::{self, advice_for};
-use scree_node::reload;
+use scree_node::{Config, reload};
 use scree_stream::{MAIN, Receiver, Sender};
 use tokio::sync::watch;
 use tracing::{Instrument, Span};
@@ -102,20 +102,22 @@ impl Opener {
     }
 
     fn open(&self, stream: &Planned, untried: &mut Untried) -> Result<()> {
-        match stream.config.role()? {
-            scree_stream::Role::Sender => self.open_as(stream, untried, Sender::open, Service::sending),
-            scree_stream::Role::Receiver => self.open_as(stream, untried, Receiver::open, Service::receiving),
+        let config = &stream.config()?;
+        match config.role()? {
+            scree_stream::Role::Sender => self.open_as(stream, config, untried, Sender::open, Service::sending),
+            scree_stream::Role::Receiver => self.open_as(stream, config, untried, Receiver::open, Service::receiving),
         }
     }
 
     fn open_as<R: Role>(
         &self,
-        planned @ Planned { slot, config, port, usual_folders }: &Planned,
+        Planned { slot, port, stream: listed, .. }: &Planned,
+        config: &Config,
         untried: &mut Untried,
         open_lone: OpenLone<R::End>,
         service: fn(&Stream<R>, &Site) -> Service,
     ) -> Result<()> {
-        let (([disk, anchor], papers, floor), identity) = (self.take_folders(planned)?, &self.hosted.identity());
+        let (([disk, anchor], papers, floor), identity) = (self.take_folders(*slot, config)?, &self.hosted.identity());
         let declared = config.endpoint()?.stream.declaration.as_ref();
         let peers = self.tenant.peers.clone().map(|mains| declared.map_or(mains.clone(), |it| mains.of_stream(it.id)));
         let roster = if peers.is_some() { config.group(&identity.charter)? } else { None };
@@ -124,7 +126,9 @@ impl Opener {
         let site = Site { config, identity, papers, mesh_endpoint, port: *port, clock: self.clock, peers, roster };
         let kafka_port = self.gate.listen(config)?;
         let stream = Stream::<R>::start(&site, [disk, anchor], open_lone)?;
-        usual_folders.clone().into_iter().try_for_each(keep_usual_folders)?;
+        if !listed.is_main() {
+            keep_usual_folders(listed.clone())?;
+        }
         floor.map(|floor| self.runtime.spawn(review(floor, stream.driver.clone(), self.hosted.clone())));
         let service = service(&stream, &site);
         // The stream cannot be opened a second time.
@@ -153,14 +157,14 @@ impl Opener {
     }
 
     /// A further stream's data folder keeps to its floor.
-    fn take_folders(&self, stream: &Planned) -> Result<(Disks, Papers, Option<Arc<Floor>>)> {
+    fn take_folders(&self, slot: usize, config: &Config) -> Result<(Disks, Papers, Option<Arc<Floor>>)> {
         let Premises { papers, folders, .. } = &self.premises;
-        if let (0, Ok(folders)) = (stream.slot, folders) {
+        if let (0, Ok(folders)) = (slot, folders) {
             return Ok((folders.clone(), papers.clone(), None));
         }
-        let ([disk, anchor], site) = ((self.lock_folders)(&stream.config)?, &self.tenant.config);
+        let ([disk, anchor], site) = ((self.lock_folders)(config)?, &self.tenant.config);
         let papers = papers.of_stream([disk.clone(), anchor.clone()])?;
-        let (own, mains) = (stream.config.endpoint()?, site.endpoint()?);
+        let (own, mains) = (config.endpoint()?, site.endpoint()?);
         let floor = Floor::new((&own.data, &own.stream), (&[mains.data.clone(), anchor_path(site)?], &mains.stream))?;
         Ok(([floor.guard(disk), anchor], papers, Some(floor)))
     }

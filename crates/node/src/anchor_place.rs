@@ -1,10 +1,24 @@
 //! Where an endpoint has its anchor, unless the config says.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
 
 use crate::{Config, folder};
+
+pub const UNUSABLE: &str = "cannot use the anchor's folder, which `anchor` in [endpoint] can put elsewhere";
+
+/// Where the config says. Or else beside the data folder or the config, wherever there is one or one can be made.
+pub fn path(config: &Config) -> Result<PathBuf> {
+    if let Some(chosen) = &config.endpoint()?.anchor {
+        return Ok(chosen.clone());
+    }
+    let (beside_data, beside_config) = usual(config);
+    let new = || beside_data.filter(|_| is_read_only(&beside_config.with_file_name(".")));
+    Ok(find_usual(config).context(UNUSABLE)?.or_else(new).unwrap_or(beside_config))
+}
 
 /// Beside the data folder, and beside the config.
 pub fn usual(config: &Config) -> (Option<PathBuf>, PathBuf) {
@@ -26,4 +40,8 @@ pub fn find_usual(config: &Config) -> Result<Option<PathBuf>> {
         }
     }
     Ok(empty)
+}
+
+fn is_read_only(folder: &Path) -> bool {
+    matches!(access(folder, Access::WRITE_OK), Err(Errno::ROFS | Errno::ACCESS | Errno::PERM))
 }

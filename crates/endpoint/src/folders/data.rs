@@ -5,18 +5,18 @@
 use std::fs;
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use rustix::fs::Access;
-use rustix::io::Errno;
 use scree_base::{Charter, Verified};
 use scree_log::{Disk, Folder, Overlay, or_if_gone};
+use scree_node::anchor_place::UNUSABLE as UNUSABLE_ANCHOR;
+pub use scree_node::anchor_place::path as anchor_path;
 use scree_node::membership::serials;
-use scree_node::{Config, anchor_place, folder, process};
+use scree_node::{Config, folder, process};
 use scree_stream::{ANCHORED_FORMATS, FORMAT, OpenError};
 
 use super::upgrade;
@@ -29,7 +29,6 @@ const EARLIER_FORMATS: [&str; 3] = ["format-1", "format-2", "format-3"];
 const UNANCHORED_FORMATS: [&str; 2] = ["format-1", "format-2"];
 /// Its program keeps an anchor only for a lone end.
 const UNANCHORED_MEMBERS_FORMAT: &str = "format-4";
-const UNUSABLE_ANCHOR: &str = "cannot use the anchor's folder, which `anchor` in [endpoint] can put elsewhere";
 /// Where the systemd unit makes an endpoint's folders before each start.
 const UNITS_FOLDER: &str = "var/lib/scree";
 /// A start waits so many times for read errors in the anchor to pass, as they do when a path to the storage fails over.
@@ -102,17 +101,6 @@ pub fn lock_used_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn
     Ok(Arc::new(Folder::lock_lasting(&anchor_path(config)?).context(UNUSABLE_ANCHOR)?))
 }
 
-/// Where the config says. Or else beside the data folder or the config, wherever there is one or one can be made.
-pub fn anchor_path(config: &Config) -> Result<PathBuf> {
-    let endpoint = config.endpoint()?;
-    if let Some(chosen) = &endpoint.anchor {
-        return Ok(chosen.clone());
-    }
-    let (beside_data, beside_config) = anchor_place::usual(config);
-    let new = || beside_data.filter(|_| is_read_only(&beside_config.with_file_name(".")));
-    Ok(anchor_place::find_usual(config).context(UNUSABLE_ANCHOR)?.or_else(new).unwrap_or(beside_config))
-}
-
 /// Makes the anchor's folder where the unit would, for an order that comes before the unit's first start. The unit
 /// could not use one beside the config.
 pub fn make_units_anchor(config: &Config) -> Result<()> {
@@ -126,10 +114,6 @@ pub fn make_units_anchor(config: &Config) -> Result<()> {
     fs::DirBuilder::new().mode(0o700).create(&path).with_context(|| format!("cannot make {}", path.display()))?;
     std::os::unix::fs::chown(&path, Some(owner.uid()), None)?;
     Ok(fs::File::open(path.with_file_name("."))?.sync_all()?)
-}
-
-fn is_read_only(folder: &Path) -> bool {
-    matches!(rustix::fs::access(folder, Access::WRITE_OK), Err(Errno::ROFS | Errno::ACCESS | Errno::PERM))
 }
 
 /// Opens the stream, which brings the folder and the anchor to this format, and only then marks the folder so.

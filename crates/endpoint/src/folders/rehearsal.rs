@@ -11,7 +11,7 @@ use scree_node::{Config, folder, key_file, key_notes};
 use scree_stream::{Machine, OpenError, Receiver, Role, Seated, Sender, is_lone_anchor, retire_if_left_over};
 
 use super::data::{anchor_path, is_earlier};
-use super::streams::{cannot_open, stream_config};
+use super::streams::cannot_open;
 use crate::folders::OpenLone;
 
 /// The endpoint must not be running. It takes the time and the memory of a start.
@@ -26,7 +26,7 @@ pub fn starts_as_member(config: &Config, identity: &Identity) -> bool {
     let is_growing = || anchor_path(config).and_then(|it| folder::list(&it)).is_ok_and(|files| is_lone_anchor(&files));
     let must_wait = |own: &Config| open_end(own, identity).is_err_and(|it| is_too_early(&it));
     let names = config.endpoint.iter().flat_map(|endpoint| endpoint.streams.keys());
-    let mut further = names.filter_map(|name| stream_config(config, name).ok());
+    let mut further = names.filter_map(|name| config.stream(name).config().ok());
     identity.charter.is_group(config.node)
         && !(config.node == config.node.end()
             && is_growing()

@@ -13,7 +13,6 @@ use scree_node::Config;
 use super::exclusions::Exclusions;
 use super::peers::Peers;
 use crate::folders::data::anchor_path;
-use crate::folders::streams::left_out_among;
 use crate::folders::upgrade;
 use crate::known_streams::KnownStreams;
 use crate::papers::Papers;
@@ -69,7 +68,8 @@ impl Tenant {
 
     pub fn open_on(&self, folders: [Arc<dyn Disk>; 2]) -> Result<Premises> {
         let config = &self.config;
-        let left_out = left_out_among(config, folders[0].list_unsealed().context("cannot list the data folder")?)?;
+        let in_data = folders[0].list_unsealed().context("cannot list the data folder");
+        let left_out = config.site_streams_among(in_data).left_out()?;
         self.furnish(folders, left_out, upgrade::has_spare_room(config, anchor_path(config)?))
     }
 

@@ -100,7 +100,7 @@ fn check_files(config: &Config) -> Result<(Identity, Vec<Expiry>)> {
 /// Of each beside `main`. Gives their names and configs.
 fn check_streams(config: &Config, check: impl Fn(&Config) -> Result<()>) -> Result<Vec<(&String, Config)>> {
     let names = config.endpoint.iter().flat_map(|endpoint| endpoint.streams.keys());
-    let checked = |name| scree_endpoint::stream_config(config, name).and_then(|own| check(&own).map(|()| own));
+    let checked = |name: &String| config.stream(name).config().and_then(|own| check(&own).map(|()| own));
     names.map(|name| Ok((name, checked(name).with_context(|| format!("the stream {name} would not open"))?))).collect()
 }
 
@@ -109,8 +109,7 @@ fn show_streams(config: &Config, streams: &[(&String, Config)]) -> Result<()> {
         let verb = if own.role()? == Role::Sender { "sent" } else { "received" };
         outln!("stream: {name}, {verb} here")?;
     }
-    for name in config.endpoint.as_ref().map(|_| scree_endpoint::left_out_streams(config)).transpose()?.iter().flatten()
-    {
+    for name in config.site_streams().left_out()? {
         outln!("warning: this site has had the stream {name}, which the config leaves out")?;
     }
     Ok(())

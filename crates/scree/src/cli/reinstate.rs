@@ -104,7 +104,7 @@ impl Reinstate {
             }
         }
         note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
-        let config = scree_endpoint::stream_config(&config, self.stream.as_deref().unwrap_or(MAIN))?;
+        let config = config.stream(self.stream.as_deref().unwrap_or(MAIN)).config()?;
         let (own, node) = (&config.endpoint()?.data, config.node);
         let disk = if own == data { of_main.clone() } else { scree_endpoint::lock_data(own)? };
         let anchor = scree_endpoint::lock_used_anchor(&config, &disk)?;
@@ -136,7 +136,7 @@ fn ambiguity(stream: &str, id: StopId) -> String {
 
 /// Changes nothing.
 fn has_stop(site: &Config, stream: &str, id: StopId) -> Result<bool> {
-    let own = scree_endpoint::stream_config(site, stream)?;
+    let own = site.stream(stream).config()?;
     let view = |path: &Path| folder::list(path).map(|names| Arc::new(Overlay::new(path, names)));
     let (disk, anchor) = (view(&own.endpoint()?.data)?, view(&scree_endpoint::anchor_path(&own)?)?);
     Ok(scree_stream::overrule(disk, anchor, Some(id))?.is_ok())

@@ -117,7 +117,7 @@ impl Salvage {
     fn load(&self, config: &Path) -> Result<Config> {
         let config = Config::load(config)?;
         note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
-        scree_endpoint::stream_config(&config, self.stream.as_deref().unwrap_or(MAIN))
+        config.stream(self.stream.as_deref().unwrap_or(MAIN)).config()
     }
 
     /// The chosen stream's folder, if `path` is one of `main`'s that has it.

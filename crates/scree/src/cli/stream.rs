@@ -79,7 +79,7 @@ impl Stream {
         );
         for (name, own) in &old.endpoint()?.streams {
             let own = StreamConfig::new(name, own.class, own.stream.clone());
-            scree::adopt_stream(&self.dir, root, &scree_endpoint::stream_file(&old, name)?, &own)?;
+            scree::adopt_stream(&self.dir, root, &old.stream(name).file()?, &own)?;
             outln!("signed: the stream {name}")?;
         }
         Ok(())

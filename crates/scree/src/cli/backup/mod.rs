@@ -64,12 +64,12 @@ impl Backup {
         // One that the config leaves out fails, so that the backup does not pass for whole.
         let others = match &self.stream {
             Some(_) => Vec::new(),
-            None => endpoint.streams.keys().cloned().chain(scree_endpoint::left_out_streams(config)?).collect(),
+            None => endpoint.streams.keys().cloned().chain(config.site_streams().left_out()?).collect(),
         };
         let first = self.stream.as_deref().unwrap_or(MAIN);
         let streams =
             [(first, others.clone())].into_iter().chain(others.iter().map(|name| (name.as_str(), Vec::new())));
-        let take = |name, others| take(&scree_endpoint::stream_config(config, name)?, target, others);
+        let take = |name, others| take(&config.stream(name).config()?, target, others);
         Ok(streams.filter_map(|(name, others)| Some((name.to_owned(), take(name, others).err()?))).collect())
     }
 
