@@ -101,8 +101,11 @@ impl Service {
         if let Service::Receiving(service) = self { Some(service) } else { None }
     }
 
-    pub fn report(&self) -> Report {
-        with_driver!(self, driver => driver.report())
+    /// Known from the moment that it is open.
+    pub fn log_bytes(&self) -> u64 {
+        let (Service::Sending(submit::Service { store, .. }) | Service::Receiving(readers::Service { store, .. })) =
+            self;
+        store.log().bytes()
     }
 
     /// Feeds the member, or fails at a lone end.

@@ -20,7 +20,7 @@ use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
 use crate::folders::rehearsal::retire_former_anchor;
-use crate::folders::room::Floor;
+use crate::folders::room::{Floor, Mains};
 use crate::folders::streams::keep_usual_folders;
 use crate::hosted::{Hosted, Open, Planned, Service, Slot};
 use crate::kafka::{Gate, Kafka};
@@ -156,7 +156,7 @@ impl Opener {
             .join(self.runtime.clone())
     }
 
-    /// A further stream's data folder keeps to its floor.
+    /// A further stream's folders keep to its floor.
     fn take_folders(&self, slot: usize, config: &Config) -> Result<(Disks, Papers, Option<Arc<Floor>>)> {
         let Premises { papers, folders, .. } = &self.premises;
         if let (0, Ok(folders)) = (slot, folders) {
@@ -165,8 +165,10 @@ impl Opener {
         let ([disk, anchor], site) = ((self.lock_folders)(config)?, &self.tenant.config);
         let papers = papers.of_stream([disk.clone(), anchor.clone()])?;
         let (own, mains) = (config.endpoint()?, site.endpoint()?);
-        let floor = Floor::new((&own.data, &own.stream), (&[mains.data.clone(), anchor_path(site)?], &mains.stream))?;
-        Ok(([floor.guard(disk), anchor], papers, Some(floor)))
+        let has_ring = self.tenant.peers.is_none() && site.role()? == scree_stream::Role::Sender;
+        let mains = Mains { settings: &mains.stream, data: &mains.data, anchor: anchor_path(site).ok(), has_ring };
+        let floor = Floor::new([&own.data, own.anchor.as_ref().unwrap_or(&own.data)], &own.stream, mains)?;
+        Ok((floor.guard([disk, anchor]), papers, Some(floor)))
     }
 
     /// What `main` does for the site as a whole. Gives its part of the admin address.
@@ -218,7 +220,7 @@ fn insist<T>(slot: &Slot, untried: &mut Untried, mut attempt: impl FnMut(&mut Un
 
 async fn review(floor: Arc<Floor>, driver: Arc<Driver<impl Role>>, hosted: Arc<Hosted>) {
     loop {
-        floor.review(driver.report().log_bytes, hosted.main().map_or(0, |main| main.service.report().log_bytes));
+        floor.review(driver.report().log_bytes, hosted.main().ok().map(|main| main.service.log_bytes()));
         tokio::time::sleep(FLOOR_REVIEW_GAP).await;
     }
 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
+use crate::parity::files::lacked_in;
 use crate::parity::mended::Mended;
 use crate::record::{self, Scanner, UnmendedUntil};
 use crate::segment::{Segment, SegmentId, salt_of_unsealed_name};
@@ -107,6 +108,16 @@ impl Log {
             }
         }
         Ok(scanner.blind_until() == 0)
+    }
+
+    /// The positions that the device does not give of it, even with its parity.
+    pub fn lacked_in_offcut(&self, offcut: &Offcut) -> io::Result<Spans> {
+        let (name, segment) = (offcut.name(), &offcut.segment);
+        let read = || match Mended::open_loose(self.disk(), segment, &name, UnmendedUntil::default())? {
+            Some(mended) => lacked_in(Box::new(mended), segment),
+            None => lacked_in(self.disk().open_uncached(&name)?, segment),
+        };
+        or_if_gone(read(), Spans::default())
     }
 
     /// Keeps records that no segment has, as a cut would. They follow on from each other, and no client knew `salt`.

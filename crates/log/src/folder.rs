@@ -13,7 +13,7 @@ use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags};
 use crate::disk::PAGE_BYTES;
 use crate::listing::{Listing, is_unsealed};
 use crate::lock::lock;
-use crate::{Disk, File, Syncing};
+use crate::{Disk, File, Syncing, Volume};
 
 /// Of a longer write, the disk gets each such piece while the next is still being copied.
 const WRITEBACK_BYTES: usize = 512 << 10;
@@ -100,6 +100,20 @@ fn open(path: &Path, options: &mut OpenOptions) -> io::Result<fs::File> {
     })
 }
 
+/// A file system without direct reads is asked to drop its cache instead.
+pub(crate) fn open_uncached(path: &Path) -> io::Result<Box<dyn File>> {
+    match open(path, OpenOptions::new().custom_flags(OFlags::DIRECT.bits() as i32)) {
+        Err(error) if error.kind() == ErrorKind::InvalidInput => {
+            Ok(Box::new(open(path, &mut OpenOptions::new()).inspect(evict)?))
+        }
+        opened => Ok(Box::new(Direct(opened?))),
+    }
+}
+
+fn evict(file: &fs::File) {
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+}
+
 /// Closing is not enough while a child that another thread has just forked shares the handle.
 impl Drop for Folder {
     fn drop(&mut self) {
@@ -162,15 +176,8 @@ impl Disk for Folder {
         Ok(Box::new(open(&self.path.join(name), &mut OpenOptions::new())?))
     }
 
-    /// A file system without direct reads is asked to drop its cache instead.
     fn open_uncached(&self, name: &str) -> io::Result<Box<dyn File>> {
-        match open(&self.path.join(name), OpenOptions::new().custom_flags(OFlags::DIRECT.bits() as i32)) {
-            Err(error) if error.kind() == ErrorKind::InvalidInput => {
-                self.evict(name);
-                self.open_to_read(name)
-            }
-            opened => Ok(Box::new(Direct(opened?))),
-        }
+        open_uncached(&self.path.join(name))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -194,14 +201,11 @@ impl Disk for Folder {
     }
 
     fn evict(&self, name: &str) {
-        if let Ok(file) = fs::File::open(self.path.join(name)) {
-            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
-        }
+        fs::File::open(self.path.join(name)).iter().for_each(evict);
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        let disk = rustix::fs::statvfs(&self.path).ok().filter(|disk| disk.f_blocks > 0)?;
-        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+        Volume::free_bytes_at(&self.path)
     }
 }
 
@@ -302,6 +306,10 @@ impl File for Direct {
 
     fn sync(&self) -> io::Result<()> {
         self.0.sync()
+    }
+
+    fn identity(&self) -> io::Result<u64> {
+        self.0.identity()
     }
 }
 

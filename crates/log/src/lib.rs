@@ -37,6 +37,7 @@ mod spans;
 mod spare;
 mod syncing;
 mod versions;
+mod volume;
 
 pub use appender::{Appender, is_undone};
 pub use archive::{Archive, Archived};
@@ -62,3 +63,4 @@ pub use slate::{Slate, take_sealed};
 pub use spans::{Span, Spans};
 pub use syncing::Syncing;
 pub use versions::drop_earlier_versions;
+pub use volume::Volume;

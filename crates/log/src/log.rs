@@ -157,7 +157,11 @@ impl Log {
     /// The positions of the segment that goes furthest.
     pub fn newest(&self) -> Option<Span> {
         let (reach, index) = (self.reach(), self.index());
-        index.overlapping(Span::new(reach, reach)).map(Segment::shown).filter(|it| it.contains(reach)).min_by_key(|it| it.first)
+        index
+            .overlapping(Span::new(reach, reach))
+            .map(Segment::shown)
+            .filter(|it| it.contains(reach))
+            .min_by_key(|it| it.first)
     }
 
     /// The highest position that was ever synced, even if it has been damaged since. What is hidden does not count.
@@ -223,6 +227,11 @@ impl Log {
 
     pub fn bytes(&self) -> u64 {
         self.index().bytes()
+    }
+
+    /// How far it may yet grow, if that is known.
+    pub fn room_bytes(&self) -> Option<u64> {
+        self.disk().room_bytes()
     }
 
     /// Of the segments in which rot cannot be mended from this folder. Those that are being written are among them.

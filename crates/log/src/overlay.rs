@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex};
 
 use crate::disk::PAGE_BYTES;
+use crate::folder::open_uncached;
 use crate::lock::lock;
 use crate::{Disk, File};
 
@@ -12,6 +13,7 @@ const PAGE: u64 = PAGE_BYTES as u64;
 
 pub struct Overlay {
     folder: std::path::PathBuf,
+    uses_cache: bool,
     /// `None` until the file is opened for writing or renamed, since there may be millions.
     files: Mutex<BTreeMap<String, Option<Draft>>>,
 }
@@ -21,7 +23,7 @@ struct Draft(Arc<Mutex<Content>>);
 
 #[derive(Default)]
 struct Content {
-    original: Option<std::fs::File>,
+    original: Option<Box<dyn File>>,
     /// How much of the original has not been cut off.
     kept: u64,
     size: u64,
@@ -31,14 +33,21 @@ struct Content {
 
 impl Overlay {
     pub fn new(folder: &std::path::Path, names: Vec<String>) -> Overlay {
-        Overlay { folder: folder.to_owned(), files: Mutex::new(names.into_iter().map(|name| (name, None)).collect()) }
+        let files = Mutex::new(names.into_iter().map(|name| (name, None)).collect());
+        Overlay { folder: folder.to_owned(), uses_cache: true, files }
+    }
+
+    /// All that is read of the folder comes from the device.
+    pub fn uncached(folder: &std::path::Path, names: Vec<String>) -> Overlay {
+        Overlay { uses_cache: false, ..Overlay::new(folder, names) }
     }
 
     fn find(&self, name: &str) -> io::Result<Draft> {
         if let Some(draft) = lock(&self.files).get(name).ok_or(ErrorKind::NotFound)? {
             return Ok(draft.clone());
         }
-        let original = std::fs::File::open(self.folder.join(name))?;
+        let path = self.folder.join(name);
+        let original = if self.uses_cache { Box::new(std::fs::File::open(path)?) } else { open_uncached(&path)? };
         let size = original.size()?;
         Ok(Draft(Arc::new(Content { original: Some(original), kept: size, size, pages: BTreeMap::new() }.into())))
     }
@@ -125,7 +134,7 @@ impl File for Draft {
     }
 
     fn identity(&self) -> io::Result<u64> {
-        lock(&self.0).original.as_ref().map_or(Ok(!(Arc::as_ptr(&self.0) as u64)), File::identity)
+        lock(&self.0).original.as_deref().map_or(Ok(!(Arc::as_ptr(&self.0) as u64)), File::identity)
     }
 }
 

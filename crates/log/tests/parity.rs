@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use scree_log::{Appender, Cursor, Cut, Disk, Log, LooseFile, ParityKeeper, Record, SimDisk, Span, drop_earlier_versions};
+use scree_log::{
+    Appender, Cursor, Cut, Disk, Log, LooseFile, ParityKeeper, Record, SimDisk, Span, drop_earlier_versions,
+};
 
 const SEGMENT_BYTES: u64 = 1 << 20;
 const PAGE: u64 = 4096;

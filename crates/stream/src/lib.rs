@@ -74,7 +74,8 @@ pub use sender::{
 };
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, Scanned, Store, VouchError, allow_plain_clients,
-    found, found_declared, found_keeping, found_with_id, is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
+    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, RESERVE, Scanned, Store, VouchError,
+    allow_plain_clients, found, found_declared, found_keeping, found_with_id, is_lone_anchor, overrule,
+    retire_if_left_over, ring_bytes_max,
 };
 pub use token::FencingToken;

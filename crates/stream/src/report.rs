@@ -9,12 +9,14 @@ use serde::{Deserialize, Serialize};
 use crate::Overreach;
 use crate::recovery::overrule::{Shown, StopId};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Report {
     pub state: State,
     #[serde(skip)]
     pub stop: Option<Stop>,
     /// Of a stop that an overrule must name, since it gives up messages or vouches for a folder.
+    #[serde(skip_deserializing)]
     pub stop_id: Option<StopId>,
     /// Why it is not running, or else the latest failure of background work.
     pub detail: Option<String>,
@@ -46,6 +48,10 @@ pub struct Report {
     pub mended_files: u64,
     /// This end needs nothing up to here, since it or the receiver has pruned it.
     pub pruned_through: u64,
+    /// The sender has pruned these positions, and the receiver keeps them.
+    pub only_at_receiver: Spans,
+    /// Of running time since the whole log was last read from the device, in whole hours.
+    pub unscanned_hours: u64,
     /// Saved positions that this end lacks, and is backfilling unless they are lost.
     pub missing: Spans,
     /// Those of them whose only copy, if there is one, is on a disk that fails to read it.

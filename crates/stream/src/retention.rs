@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::{Span, Spans};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Role;
 use crate::Settings;
@@ -130,7 +130,7 @@ pub struct Refusals {
 
 /// A named reader claimed to have got to `position` while the stream ended at `head`. If that is not beyond the end,
 /// the reader had another message there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Overreach {
     pub position: u64,
     pub head: u64,

@@ -3,10 +3,12 @@
 pub mod data;
 pub mod flush;
 pub mod rehearsal;
+mod rings;
 pub mod room;
 pub mod shown_stop;
 pub mod streams;
 pub mod upgrade;
+mod yielding;
 
 use std::sync::Arc;
 

@@ -8,10 +8,10 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::io::Errno;
-use scree_log::{Disk, Register, Ring, or_if_gone, replace};
+use scree_log::{Disk, Register, Ring, replace};
 use scree_node::{Config, folder};
-use scree_stream::{Role, ring_bytes_max};
+
+use super::rings::Rings;
 
 /// The copies of the anchor's record, either of which makes a folder an anchor.
 const RECORD: [&str; 2] = ["anchor.0", "anchor.1"];
@@ -28,40 +28,26 @@ const SPARE_BYTES: u64 = 64 << 20;
 /// A first upgrade is refused if the sender's ring could not hold a whole window. Any other start only warns, since
 /// sending the backlog may be what makes room.
 pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Result<()> {
-    if config.role()? != Role::Sender {
-        return Ok(());
-    }
-    let (ring, room) =
-        measure(path).with_context(|| format!("cannot tell how much room there is in {}", path.display()))?;
-    let needed = ring_bytes_max(&config.endpoint()?.stream);
-    if room < needed {
-        let complaint = format!(
-            "the anchor in {} needs {} MiB for the unsaved messages, and has room for {}; \
-             make room, move it and set `anchor` in [endpoint], or lower `window_bytes`",
-            path.display(),
-            needed >> 20,
-            room >> 20
-        );
-        ensure!(!is_earlier_format || ring.is_some(), "{complaint}. Nothing has been upgraded");
-        tracing::warn!("{complaint}");
-    }
+    let rings = Rings::beside(config, path)
+        .with_context(|| format!("cannot tell how much room there is in {}", path.display()))?;
+    let Some(room) = rings.room_bytes().filter(|&room| room < rings.needed_bytes()) else { return Ok(()) };
+    let complaint = format!(
+        "the anchor in {} needs {} MiB for the unsaved messages, and has room for {}; \
+         make room, move it and set `anchor` in [endpoint], or lower `window_bytes`",
+        path.display(),
+        rings.needed_bytes() >> 20,
+        room >> 20
+    );
+    ensure!(!is_earlier_format || path.join(Ring::NAME).exists(), "{complaint}. Nothing has been upgraded");
+    tracing::warn!("{complaint}");
     Ok(())
 }
 
-/// Tells whether the anchor has room beyond all that the stream can need there.
+/// Tells whether the anchor has room beyond all that the site's streams can need there.
 pub fn has_spare_room(config: &Config, path: PathBuf) -> Box<dyn Fn() -> bool + Send> {
-    let sender = config.endpoint.as_ref().filter(|_| config.role().is_ok_and(|role| role == Role::Sender));
-    // Only their declarations say which of them have a ring here.
-    let others = config.endpoint.iter().flat_map(|it| it.streams.values()).filter(|it| it.anchor.is_none());
-    let rings = sender.map(|it| &it.stream).into_iter().chain(others.map(|it| &it.stream)).map(ring_bytes_max);
-    let needed = rings.fold(SPARE_BYTES, u64::saturating_add);
-    Box::new(move || measure(&path).is_ok_and(|(_, room)| room >= needed))
-}
-
-/// The size of the ring, and how large it could grow.
-fn measure(anchor: &Path) -> io::Result<(Option<u64>, u64)> {
-    let ring = or_if_gone(anchor.join(Ring::NAME).metadata().map(|it| Some(it.len())), None)?;
-    Ok((ring, free_bytes(&std::path::absolute(anchor)?)?.saturating_add(ring.unwrap_or(0))))
+    let config = config.clone();
+    let has_room = |rings: Rings| rings.room_bytes().is_none_or(|room| room >= rings.needed_bytes() + SPARE_BYTES);
+    Box::new(move || Rings::beside(&config, &path).is_ok_and(has_room))
 }
 
 /// For a data folder from before there were anchors. If a program is running on it, the stream has gone on without this
@@ -108,14 +94,6 @@ fn refuse_left_anchor_if(is_left: bool, anchor: &Path) -> Result<()> {
         anchor.display()
     );
     Ok(())
-}
-
-/// Of the disk that has the folder, or is to have it.
-fn free_bytes(folder: &Path) -> rustix::io::Result<u64> {
-    match (rustix::fs::statvfs(folder), folder.parent()) {
-        (Err(Errno::NOENT), Some(parent)) => free_bytes(parent),
-        (disk, _) => disk.map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize)),
-    }
 }
 
 pub fn has_anchor(files: &[String]) -> bool {

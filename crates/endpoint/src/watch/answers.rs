@@ -58,6 +58,9 @@ impl Summary {
         if let Some(reasons) = self.reasons(weakens) {
             return bad(format!("No: {reasons}."));
         }
+        if let Some(positions) = Some(self.single_copies().join(" and ")).filter(|it| !it.is_empty()) {
+            return bad(format!("No: one disk has the only copy of {positions}, which the sending end has pruned."));
+        }
         let paths = self.disjoint_paths.map_or(String::new(), |paths| match paths.count {
             1 => " There is one path, with no spare.".to_owned(),
             count => format!(" At least {count} paths with no relay in common work."),

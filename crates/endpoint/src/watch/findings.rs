@@ -30,6 +30,8 @@ const DELIVERY_S_MAX: f64 = 60.0;
 const FREE_BYTES_MIN: u64 = 64 << 10;
 /// Of the spans that were lost. The rest are in the report.
 const SPANS_SHOWN_MAX: usize = 3;
+/// A pass through a week of the rated load takes six.
+const UNSCANNED_DAYS_MAX: u64 = 14;
 /// At one new name a second, this leaves five weeks.
 const PRODUCERS_WARNING: usize = PRODUCERS_MAX / 4;
 
@@ -121,6 +123,7 @@ impl Facts<'_> {
             self.one_copy(),
             self.flawed(),
             self.no_parity(),
+            self.old_scan(),
             self.uncopied_evidence(),
             self.moved_anchor(),
             self.fallback(),
@@ -351,15 +354,25 @@ impl Facts<'_> {
 
     fn flawed(&self) -> Option<Finding> {
         let spans = list(self.report.flawed.iter().map(|span| (span.first, span.last)))?;
-        let found = format!("The log's files with positions {spans} have rotted, and are whole only with their parity.");
+        let found =
+            format!("The log's files with positions {spans} have rotted, and are whole only with their parity.");
         let advice = "Replace no disk until they are written anew. If this lasts, make room for two log files.";
         Some(warning("file_flawed", format!("{found} {advice}")))
     }
 
     fn no_parity(&self) -> Option<Finding> {
         let bytes = self.report.lacks_room_for_parity.then_some(self.report.bytes_without_parity)?;
-        let found = format!("The disk has no room for the parity of {bytes} bytes of the log, so rot there needs a backfill.");
+        let found =
+            format!("The disk has no room for the parity of {bytes} bytes of the log, so rot there needs a backfill.");
         Some(warning("no_room_for_parity", format!("{found} Make room, or lower `keep_bytes`.")))
+    }
+
+    fn old_scan(&self) -> Option<Finding> {
+        let days = Some(self.report.unscanned_hours / 24).filter(|&days| days >= UNSCANNED_DAYS_MAX)?;
+        let found = format!(
+            "The log has not been read as a whole for {days} days, so it may have damage that nothing has found."
+        );
+        Some(warning("scan_overdue", format!("{found} Run `scree scan` before you replace the other end's disk.")))
     }
 
     fn uncopied_evidence(&self) -> Option<Finding> {
@@ -439,6 +452,19 @@ mod tests {
             ..Report::default()
         };
         assert_eq!(reasons(report, None, None, Ages::default()), "storage_failed one_copy");
+    }
+
+    #[test]
+    fn a_copy_that_rot_could_take_unseen_is_a_warning() {
+        let flawed = scree_log::Spans::from_iter([scree_log::Span::new(1, 9)]);
+        let reports = [
+            Report { unscanned_hours: 6 * 24, bytes_without_parity: 1 << 40, ..running() },
+            Report { unscanned_hours: 14 * 24, ..running() },
+            Report { lacks_room_for_parity: true, ..running() },
+            Report { flawed, ..running() },
+        ];
+        let reasons = reports.map(|report| reasons(report, None, None, Ages::default()));
+        assert_eq!(reasons, ["", "scan_overdue", "no_room_for_parity", "file_flawed"]);
     }
 
     #[test]

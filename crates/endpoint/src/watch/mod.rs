@@ -248,7 +248,7 @@ impl<R: Role> Watch<R> {
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
             has_uncopied_evidence: window.is_some() && self.further_stream.is_none() && cases.copied < cases.listed,
-            disk_free_bytes: probe.free_bytes,
+            disk_free_bytes: probe.free_bytes.into_iter().chain(probe.anchor_free_bytes).min(),
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
             closed_intake: intake_closed.then(clients::closed_intake),
@@ -267,7 +267,10 @@ impl<R: Role> Watch<R> {
         }
         let carrying = samples.routing.iter().flat_map(|routing| routing.lanes.concat());
         let troubled = mesh.iter().flat_map(|mesh| &mesh.troubled).map(|row| row.relay);
+        let receiver = if window.is_some() { self.node.end().far_end() } else { Some(self.node) };
+        let is_receiver_single = receiver.is_some_and(|node| !self.papers.charter().is_group(node));
         let summary = Summary {
+            single_copy: Some(report.only_at_receiver.clone()).filter(|_| is_receiver_single).unwrap_or_default(),
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),
             findings,

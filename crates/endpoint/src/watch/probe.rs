@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
-use scree_log::{Log, Spans};
+use scree_log::{Log, Spans, Volume};
 use tokio::sync::watch;
 
 const PROBE_GAP: Duration = Duration::from_secs(2);
@@ -27,7 +27,9 @@ pub struct Reading {
     /// Of the last probe that somebody has asked for.
     began_at: Instant,
     pub taken_at: Instant,
+    /// Into which the log may grow.
     pub free_bytes: Option<u64>,
+    pub anchor_free_bytes: Option<u64>,
     pub failure: Option<String>,
     /// The anchor's folder has been on another file system than at the start. Each may then lack some of its notes.
     pub has_anchor_moved: bool,
@@ -48,6 +50,7 @@ impl Probe {
             began_at: now,
             taken_at: now,
             free_bytes: None,
+            anchor_free_bytes: None,
             failure: None,
             has_anchor_moved: false,
             damaged: Spans::default(),
@@ -84,7 +87,7 @@ fn run(
     let (mut began_at, mut is_asked) = (readings.borrow().began_at, false);
     loop {
         let now = Instant::now();
-        let free_bytes = rustix::fs::statvfs(data).ok().as_ref().map(usable_bytes);
+        let free_bytes = log.room_bytes().or_else(|| Volume::free_bytes_at(data));
         readings.send_modify(|reading| reading.free_bytes = free_bytes);
         // A file that is kept open would stop an operator from making the anchor's disk read-only.
         let mut failure = fault(data, &mut file).or_else(|| fault(anchor?, &mut None));
@@ -97,6 +100,7 @@ fn run(
             began_at,
             taken_at: Instant::now(),
             free_bytes,
+            anchor_free_bytes: anchor.and_then(Volume::free_bytes_at),
             failure,
             has_anchor_moved,
             damaged: log.unmended(),
@@ -142,21 +146,4 @@ fn is_fault(error: &io::Error) -> bool {
     let lacks = [Errno::NOSPC, Errno::DQUOT, Errno::FBIG, Errno::MFILE, Errno::NFILE, Errno::NOMEM];
     let refusals = [Errno::NOENT, Errno::ACCESS, Errno::PERM, Errno::INVAL, Errno::ISDIR, Errno::NOSYS, Errno::INTR];
     Errno::from_io_error(error).is_some_and(|errno| !lacks.contains(&errno) && !refusals.contains(&errno))
-}
-
-/// The log grows by new files, so without inodes it has no room. A file system that does not count them gives no total.
-fn usable_bytes(disk: &rustix::fs::StatVfs) -> u64 {
-    if disk.f_files > 0 && disk.f_favail == 0 { 0 } else { disk.f_bavail * disk.f_frsize }
-}
-
-#[cfg(test)]
-mod tests {
-    use rustix::fs::{StatVfs, statvfs};
-
-    #[test]
-    fn a_disk_without_free_inodes_has_no_room() {
-        let disk =
-            |f_files, f_favail| StatVfs { f_files, f_favail, f_bavail: 9, f_frsize: 10, ..statvfs(".").unwrap() };
-        assert_eq!([disk(5, 1), disk(5, 0), disk(0, 0)].each_ref().map(super::usable_bytes), [90, 0, 90]);
-    }
 }

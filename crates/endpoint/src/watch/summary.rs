@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use scree_base::{Labels, NodeId};
+use scree_log::Spans;
 use scree_mesh::mode::Layer;
 use scree_mesh::{Standing, Survey};
 use scree_node::census::Turnout;
 use scree_node::checkup::Overview;
 use scree_node::expiry::Expiry;
+use scree_node::process::printable;
+use scree_stream::Report;
 use serde::{Deserialize, Serialize};
 
 use super::findings::{Finding, Health};
@@ -50,6 +53,9 @@ pub struct Summary {
     #[serde(default)]
     pub fleet: Turnout,
     pub disk_free_bytes: Option<u64>,
+    /// Positions that one disk alone has by design: a single receiver's, which keeps more than the sender.
+    #[serde(default)]
+    pub single_copy: Spans,
     pub charter_serial: u64,
     /// Of the charter, the endpoint's TLS certificates and those of the clients that are connected.
     pub first_expiry: Expiry,
@@ -78,6 +84,11 @@ pub struct StreamSummary {
     /// If this site sends it.
     pub window: Option<Window>,
     pub intake_closed: bool,
+    #[serde(default)]
+    pub single_copy: Spans,
+    /// All that the stream says of itself.
+    #[serde(default)]
+    pub report: Report,
 }
 
 /// One point of the history. Only the sender knows the waits, and only if something was saved.
@@ -113,6 +124,13 @@ pub struct Routing {
 }
 
 impl Summary {
+    /// In words, of each stream that has any.
+    pub fn single_copies(&self) -> impl Iterator<Item = String> {
+        let further = self.streams.iter().map(|(name, it)| (format!(" of {}", printable(name)), &it.single_copy));
+        let all = [(String::new(), &self.single_copy)].into_iter().chain(further);
+        all.filter_map(|(of_stream, spans)| Some(format!("positions {}{of_stream}", spans.hull()?)))
+    }
+
     /// After those that are as grave, unless one has its reason.
     pub fn add(&mut self, finding: Finding) {
         if self.findings.iter().all(|known| known.reason != finding.reason) {
@@ -147,12 +165,13 @@ impl super::Status {
             disjoint_paths: None,
             fleet: Turnout::default(),
             disk_free_bytes: None,
+            single_copy: Spans::default(),
             charter_serial: charter.edition.serial,
             first_expiry: papers.first_expiry(),
             streams: BTreeMap::new(),
             main_health: None,
         };
-        super::Status { summary, report: scree_stream::Report::default() }
+        super::Status { summary, report: Report::default() }
     }
 }
 
@@ -171,14 +190,16 @@ impl StreamSummary {
             last_second,
             window,
             intake_closed,
+            single_copy: Spans::default(),
+            report: Report::default(),
         }
     }
 }
 
 impl From<super::Status> for StreamSummary {
     fn from(super::Status { summary, report }: super::Status) -> StreamSummary {
-        let Summary { health, last_second, window, intake_closed, group, .. } = summary;
-        let scree_stream::Report { state, stop_id, synced_through, saved_through, log_bytes, .. } = report;
+        let Summary { health, last_second, window, intake_closed, group, single_copy, .. } = summary;
+        let Report { state, stop_id, synced_through, saved_through, log_bytes, .. } = report;
         let (state, leader) = (Some(state), group.and_then(|group| group.leader));
         let stop_id = stop_id.map(|id| id.to_string());
         StreamSummary {
@@ -192,6 +213,8 @@ impl From<super::Status> for StreamSummary {
             last_second,
             window,
             intake_closed,
+            single_copy,
+            report,
         }
     }
 }

@@ -83,7 +83,8 @@ impl Table {
         file.read_at(start, &mut frame)?;
         let table = register::decode(&frame).and_then(|bytes| scree_base::decode::<Table>(bytes).ok());
         let lengths = (shape.blocks, shape.checks * shape.columns);
-        Ok(table.filter(|it| it.segment[1..] == identity(segment)[1..] && (it.blocks.len(), it.checks.len()) == lengths))
+        Ok(table
+            .filter(|it| it.segment[1..] == identity(segment)[1..] && (it.blocks.len(), it.checks.len()) == lengths))
     }
 }
 

@@ -117,7 +117,8 @@ impl Encoding {
             return Ok(());
         }
         self.replaced.insert(lacked);
-        let (file, block_bytes) = (log.disk().open_uncached(&segment.sealed_name())?, Shape::of(segment).block_bytes as u64);
+        let (file, block_bytes) =
+            (log.disk().open_uncached(&segment.sealed_name())?, Shape::of(segment).block_bytes as u64);
         let front = self.offset..end.min(self.offset.next_multiple_of(block_bytes));
         for edge in [front.clone(), front.end.max(end - end % block_bytes)..end] {
             let mut bytes = vec![0; (edge.end - edge.start) as usize];
@@ -158,7 +159,8 @@ impl Rewriting {
     fn finish(self, log: &Log, segment: &Segment) -> io::Result<()> {
         self.draft.sync()?;
         let lacked = lacked_in(self.draft, segment)?;
-        let known = log.index().get(segment.id).filter(|_| !self.has_read_errors).map(|it| it.damaged.without(&it.unreadable));
+        let known =
+            log.index().get(segment.id).filter(|_| !self.has_read_errors).map(|it| it.damaged.without(&it.unreadable));
         if !log.index().is_held_elsewhere(segment.id, &lacked.without(&known.unwrap_or_default())) {
             return Err(ErrorKind::InvalidData.into());
         }

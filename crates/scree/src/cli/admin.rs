@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Deref;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use scree_api::{Address, Tls};
 use scree_base::NodeId;
 use scree_endpoint::{Finding, Health, Summary, VERDICT_WAIT_MAX};
 use scree_node::process::printable;
+use scree_stream::Report;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio_rustls::rustls::crypto::ring;
@@ -54,17 +56,8 @@ pub struct Answer {
 pub struct Status {
     #[serde(flatten)]
     pub summary: Summary,
-    pub state: scree_stream::State,
-    pub stream: Option<String>,
-    pub synced_through: u64,
-    pub saved_through: u64,
-    pub log_bytes: u64,
-    #[serde(default)]
-    pub refuses_plain_clients: bool,
-    #[serde(default)]
-    pub rolled_back: Vec<Positions>,
-    #[serde(default)]
-    pub unsaved_lost: Vec<Positions>,
+    #[serde(flatten)]
+    report: Report,
 }
 
 #[derive(Deserialize)]
@@ -202,7 +195,32 @@ impl fmt::Display for OtherVersion {
     }
 }
 
+/// Of the stream that was asked for, or else of `main`.
+impl Deref for Status {
+    type Target = Report;
+
+    fn deref(&self) -> &Report {
+        &self.report
+    }
+}
+
 impl Status {
+    /// That one, which has no name here, and those of all further streams.
+    pub fn reports(&self) -> impl Iterator<Item = (Option<&str>, &Report)> {
+        let further = self.summary.streams.iter().map(|(name, it)| (Some(name.as_str()), &it.report));
+        [(None, &self.report)].into_iter().chain(further)
+    }
+
+    /// In words, of each stream.
+    pub fn given_up(&self) -> impl Iterator<Item = String> {
+        self.reports().flat_map(|(name, it)| {
+            let losses = [(&it.rolled_back, "may have been saved and read"), (&it.unsaved_lost, "were never saved")];
+            losses.into_iter().flat_map(move |(spans, fate)| {
+                spans.iter().map(move |span| format!("positions {span}{}, which {fate}", of_stream(name)))
+            })
+        })
+    }
+
     /// The leader that this member follows.
     pub fn other_leader(&self) -> Option<NodeId> {
         self.summary.group.as_ref()?.leader.filter(|&leader| leader != self.summary.node)
@@ -272,6 +290,17 @@ impl Admin {
         ensure!(response.status().is_success(), "{}: {}", response.status(), quote());
         Ok(body)
     }
+}
+
+/// Follows positions.
+pub fn of_stream(name: Option<&str>) -> String {
+    name.map_or(String::new(), |name| format!(" of {}", printable(name)))
+}
+
+/// The members of a group that no address has answered as.
+pub fn silent_members(answers: &[Answer], excused: &[NodeId]) -> impl Iterator<Item = NodeId> {
+    let members = answers[0].status.summary.group.iter().flat_map(|group| &group.members).map(|member| member.name);
+    members.filter(|member| !excused.contains(member) && answers.iter().all(|it| it.status.summary.node != *member))
 }
 
 fn tls_config(tls: &Tls) -> Result<TlsConfig> {

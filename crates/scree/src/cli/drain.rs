@@ -8,9 +8,9 @@ use itertools::Itertools;
 use scree_base::NodeId;
 use scree_endpoint::{STREAM_FINDINGS, StreamSummary, Summary, UNCOPIED_EVIDENCE};
 use scree_node::process::printable;
-use scree_stream::State;
+use scree_stream::{Report, State};
 
-use super::admin::{Admins, Answer, Status};
+use super::admin::{Admins, Answer, Status, of_stream, silent_members};
 use super::say;
 use super::scope::stream_name;
 
@@ -61,6 +61,9 @@ impl Drain {
             untold.is_empty(),
             "every member must be told, and none of these addresses answers as {untold}; see --without"
         );
+        if !self.undo {
+            refuse_set_aside(&answers, &self.without)?;
+        }
         let deadline = Instant::now() + ELECTION_WAIT_MAX;
         while let Err(error) = self.order() {
             if answers[0].status.summary.group.is_none() || Instant::now() >= deadline {
@@ -112,6 +115,7 @@ impl Drain {
                     );
                 }
                 if is_drained(&answers, &self.without) {
+                    refuse_set_aside(&answers, &self.without)?;
                     let awaited = *awaited_cases.entry(summary.node).or_insert(summary.cases.listed);
                     let is_all_copied = summary.findings.iter().all(|it| it.reason != UNCOPIED_EVIDENCE);
                     if is_all_copied || summary.cases.copied >= awaited.max(1) {
@@ -120,7 +124,7 @@ impl Drain {
                                 "more relays were convicted after that was saved, and the receiver may lack their evidence",
                             );
                         }
-                        return outln!("All that was accepted is saved, {}.", positions(&answers[0].status));
+                        return outln!("{}", outcome(&answers));
                     }
                     lack = "all messages are saved, but the receiver may lack evidence";
                 }
@@ -131,13 +135,26 @@ impl Drain {
     }
 }
 
-fn silent_members(answers: &[Answer], excused: &[NodeId]) -> impl Iterator<Item = NodeId> {
-    let members = answers[0].status.summary.group.iter().flat_map(|group| &group.members).map(|member| member.name);
-    members.filter(|member| !excused.contains(member) && answers.iter().all(|it| it.status.summary.node != *member))
+/// Those are accepted too, and no wait saves them. A salvage needs the intake open.
+fn refuse_set_aside(answers: &[Answer], excused: &[NodeId]) -> Result<()> {
+    for status in answers.iter().map(|it| &it.status).filter(|it| !excused.contains(&it.summary.node)) {
+        let is_sent = |name| sent(status).any(|it| it.name == name);
+        if let Some((name, report)) = status.reports().find(|(name, it)| is_sent(*name) && !it.set_aside.is_empty()) {
+            bail!(
+                "{} has set aside messages that may have been accepted, and that the stream may lack: positions {}{}. \
+                 Bring them in with `scree salvage --submit` while the sender takes messages, or move its `.aside` files \
+                 out of the data folder and keep them; then drain again",
+                status.summary.node,
+                report.set_aside.iter().join(", "),
+                of_stream(name)
+            );
+        }
+    }
+    Ok(())
 }
 
 fn sent(status: &Status) -> impl Iterator<Item = Sent<'_>> {
-    let &Status { ref summary, state, synced_through, saved_through, .. } = status;
+    let (summary, &Report { state, synced_through, saved_through, .. }) = (&status.summary, &**status);
     let own = summary.window.as_ref().map(|window| {
         let (is_closed, unsaved) = (summary.intake_closed, window.messages);
         Sent { name: None, state: Some(state), is_closed, unsaved, synced_through, saved_through }
@@ -161,6 +178,15 @@ fn is_drained(answers: &[Answer], excused: &[NodeId]) -> bool {
         && leader.summary.streams.values().all(|it| it.state == Some(State::Running))
         && sent(leader).all(is_done)
         && silent_members(answers, excused).count() == 0
+}
+
+/// Each member names what it has given up itself.
+fn outcome(answers: &[Answer]) -> String {
+    let saved = positions(&answers[0].status);
+    match answers.iter().flat_map(|it| it.status.given_up()).unique().join("; ") {
+        none if none.is_empty() => format!("All that was accepted is saved, {saved}."),
+        given_up => format!("All that was accepted is saved, {saved}, except what was given up earlier: {given_up}."),
+    }
 }
 
 fn positions(status: &Status) -> String {

@@ -170,7 +170,7 @@ impl Salvage {
         if let Some(leader) = answer.status.other_leader() {
             bail!("{leader} leads; give --at the admin addresses of all members");
         }
-        let own = answer.status.stream.context("the sender has yet to learn which stream it has")?;
+        let own = answer.status.stream.clone().context("the sender has yet to learn which stream it has")?;
         if let Some(other) = streams.iter().map(StreamId::to_string).chain(self.stream_id.clone()).find(|it| *it != own)
         {
             bail!("these files are of the stream {other}, and the sender has {}", printable(&own));

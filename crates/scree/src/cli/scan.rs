@@ -4,11 +4,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use scree_endpoint::STREAM_FINDINGS;
+use scree_endpoint::{STREAM_FINDINGS, Summary};
+use scree_log::Spans;
 use scree_node::process::printable;
 use serde::Deserialize;
 
-use super::admin::{Admin, Admins, Answer, Positions};
+use super::admin::{Admin, Admins, Answer, of_stream, silent_members};
 use super::scope::stream_name;
 
 /// A file that needed its parity is written anew at 40 MB/s, if there is room.
@@ -27,9 +28,11 @@ pub struct Scan {
 #[derive(Default, Deserialize)]
 struct Scanned {
     next: Option<u64>,
-    damaged: Vec<Positions>,
+    damaged: Spans,
     #[serde(default)]
-    flawed: Vec<Positions>,
+    flawed: Spans,
+    #[serde(default)]
+    damaged_aside: Spans,
 }
 
 impl Scan {
@@ -49,9 +52,25 @@ impl Scan {
             let unseen = summary.findings.iter().filter(|it| STREAM_FINDINGS.contains(&it.reason.as_str()));
             faults.extend(unseen.map(|it| printable(&it.words)));
         }
+        let unasked = silent_members(&poll.answers, &[]);
+        faults
+            .extend(unasked.map(|member| format!("None of these addresses answers as {member}, whose log is unread.")));
         ensure!(faults.is_empty(), "{} Replace no disk until `scree status` and this exit with 0", faults.join(" "));
+        let lacked = only_at_far_end(&poll.answers[0].status.summary).join(" and ");
+        ensure!(
+            lacked.is_empty(),
+            "this end has pruned {lacked}, so the other end's disk has the only copy. Before you replace that disk, \
+             copy its data folder to the new one"
+        );
         Ok(())
     }
+}
+
+/// In words, of the streams that this site sends.
+fn only_at_far_end(summary: &Summary) -> impl Iterator<Item = String> {
+    let further = summary.streams.iter().map(|(name, it)| (Some(name.as_str()), &it.window, &it.single_copy));
+    let sent = [(None, &summary.window, &summary.single_copy)].into_iter().chain(further).filter(|it| it.1.is_some());
+    sent.filter_map(|(name, _, spans)| Some(format!("positions {}{}", spans.hull()?, of_stream(name))))
 }
 
 /// Gives the words for any damage.
@@ -69,13 +88,21 @@ fn scan(admin: &Admin, prefix: &str, holder: &str, last: u64) -> Result<Option<S
         std::thread::sleep(LOOK_GAP);
         scanned = step(last + 1)?;
     }
-    let list = |spans: &[Positions]| spans.iter().map(|it| format!("{} to {}", it.first, it.last)).join(", ");
+    let list = |spans: &Spans| spans.iter().join(", ");
     if !scanned.damaged.is_empty() {
         return Ok(Some(format!("{holder} has damage at positions {}.", list(&scanned.damaged))));
     }
     if !scanned.flawed.is_empty() {
         let found = format!("{holder} has damage in the files with positions {}.", list(&scanned.flawed));
-        return Ok(Some(format!("{found} Their parity makes up for it, and they are written anew once there is room.")));
+        return Ok(Some(format!(
+            "{found} Their parity makes up for it, and they are written anew once there is room."
+        )));
+    }
+    if !scanned.damaged_aside.is_empty() {
+        return Ok(Some(format!(
+            "{holder} has damage in what it has set aside, at positions {}.",
+            list(&scanned.damaged_aside)
+        )));
     }
     outln!("{holder} has read its log through position {last}, and found no damage.").map(|()| None)
 }

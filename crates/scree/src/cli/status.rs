@@ -117,8 +117,15 @@ impl admin::Status {
             None if !self.summary.streams.is_empty() => "OK: All streams are healthy.".to_owned(),
             None => "OK: The stream is healthy.".to_owned(),
         });
-        let rows = [self.group_rows(), self.stream_rows(), self.disaster_rows(), self.further_rows(), self.mesh_rows()]
-            .concat();
+        let rows = [
+            self.group_rows(),
+            self.stream_rows(),
+            self.copy_rows(),
+            self.disaster_rows(),
+            self.further_rows(),
+            self.mesh_rows(),
+        ]
+        .concat();
         let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {}", self.summary.labels.annotate(&text)));
         let Answers { send, redundancy, call } = self.summary.answers();
         let answers = [("Can I send?", send), ("Is my redundancy intact?", redundancy), ("Whom do I call?", call)]
@@ -208,12 +215,17 @@ impl admin::Status {
 
     /// What a disaster has left behind.
     fn disaster_rows(&self) -> Vec<(&str, String)> {
-        let losses = [(&self.rolled_back, "may have been saved and read"), (&self.unsaved_lost, "were never saved")];
-        let losses = losses.into_iter().flat_map(|(spans, fate)| {
-            spans.iter().map(move |it| ("given up", format!("positions {} to {}, which {fate}", it.first, it.last)))
+        let demand = "need a bookmark or a mark, until `scree reinstate --allow-plain-clients";
+        let demands = self.reports().filter(|(_, it)| it.refuses_plain_clients).map(|(name, _)| match name {
+            Some(name) => ("clients", format!("of {0} {demand} --stream {0}`", printable(name))),
+            None => ("clients", format!("{demand}`")),
         });
-        let demand = "need a bookmark or a mark, until `scree reinstate --allow-plain-clients`";
-        losses.chain(self.refuses_plain_clients.then(|| ("clients", demand.to_owned()))).collect()
+        self.given_up().map(|words| ("given up", words)).chain(demands).collect()
+    }
+
+    fn copy_rows(&self) -> Vec<(&str, String)> {
+        let advice = "are on the receiving end's disk alone. Copy its data folder before you replace that disk";
+        self.summary.single_copies().map(|positions| ("one copy", format!("{positions} {advice}"))).collect()
     }
 
     /// The receiver plans routes only while it backfills the sender.

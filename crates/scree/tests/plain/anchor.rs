@@ -36,7 +36,7 @@ fn an_anchor_in_the_data_folder_is_moved_out_by_the_first_start() {
         mesh.start("receiver");
         FILES.iter().for_each(|name| fs::rename(anchor.join(name), data.join(name)).unwrap());
         fs::remove_dir_all(&anchor).and_then(|()| fs::create_dir(&anchor)).unwrap();
-        fs::rename(data.join("format-6"), data.join("format-3")).unwrap();
+        fs::rename(data.join("format-7"), data.join("format-3")).unwrap();
         mesh.fail("reinstate --overrule --config sender/config.toml", "", "start the endpoint once");
         FILES[..copied].iter().try_for_each(|name| fs::copy(data.join(name), anchor.join(name)).map(drop)).unwrap();
         FILES[left..].iter().for_each(|name| fs::remove_file(data.join(name)).unwrap());

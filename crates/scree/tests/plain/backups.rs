@@ -98,3 +98,55 @@ fn a_backup_that_is_damaged_changed_or_unfinished_fails_its_check() {
     }
     assert!(mesh.succeed("backup --verify backup", "").contains("whole at positions 1 to 3000"));
 }
+
+/// Its checkpoint is older than its files, as in a busy stream. A start would take the damage for a torn write.
+#[test]
+fn damage_after_a_backups_checkpoint_fails_its_check_even_if_the_manifest_has_no_end() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.parity) = (1 << 14, false));
+    mesh.start_all();
+    mesh.succeed("send", &lines(1..=20));
+    mesh.kill("receiver");
+    mesh.copy_folder(&mesh.path("receiver/data"), &mesh.path("early"));
+    mesh.start("receiver");
+    (1..=3).for_each(|part| drop(mesh.succeed("send", &lines(20 * part + 1..=20 * (part + 1)))));
+    let is_later = |name: &String| name.ends_with(".log") && name[..20].parse::<u64>().unwrap() > 20;
+    let list = |folder| scree_node::folder::list(&mesh.path(folder)).unwrap();
+    wait_until("a later file is sealed", || list("receiver/data").iter().any(is_later));
+    mesh.kill("receiver");
+    let list = |folder| scree_node::folder::list(&mesh.path(folder)).unwrap();
+    let is_small = |name: &&String| !name.ends_with(".log") && !name.ends_with(".open");
+    let data = mesh.path("receiver/data");
+    list("receiver/data").iter().filter(is_small).for_each(|name| fs::remove_file(data.join(name)).unwrap());
+    for name in list("early").iter().filter(is_small) {
+        fs::copy(mesh.path("early").join(name), data.join(name)).unwrap();
+    }
+    assert_eq!(back_up(&mesh, "receiver", "backup"), 80);
+
+    let newest = list("backup/data").into_iter().filter(is_later).max().unwrap();
+    let file = fs::File::options().write(true).open(mesh.path("backup/data").join(newest)).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    mesh.fail("backup --verify backup", "", "of 1 to 80");
+    let path = mesh.path("backup/manifest.json");
+    let mut manifest: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest.as_object_mut().unwrap().remove("last").unwrap();
+    fs::write(path, manifest.to_string()).unwrap();
+    mesh.fail("backup --verify backup", "", "lacks positions");
+}
+
+/// The kernel counts a direct read as input from the device, and one from the page cache as none.
+#[test]
+fn a_backup_is_checked_on_the_device_and_not_in_the_cache() {
+    let mesh = Mesh::running();
+    mesh.succeed("send", &lines(1..=3000));
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let backup = folder.path().join("backup");
+    back_up(&mesh, "receiver", backup.to_str().unwrap());
+    let script = r#""$0" backup --verify "$1" > /dev/null && sed -n 's/^read_bytes: //p' /proc/$$/io"#;
+    let mut shell = std::process::Command::new("sh");
+    let output = shell.args(["-c", script, env!("CARGO_BIN_EXE_scree")]).arg(&backup).output().unwrap();
+    let read_bytes: u64 = String::from_utf8(output.stdout).unwrap().trim().parse().unwrap();
+    // A file system in memory or in layers has no device of its own.
+    let has_device = rustix::fs::major(std::os::unix::fs::MetadataExt::dev(&backup.metadata().unwrap())) > 0;
+    assert!(read_bytes > 3_000_000 || !has_device, "{read_bytes}");
+}

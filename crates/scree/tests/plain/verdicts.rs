@@ -339,3 +339,33 @@ fn a_scan_has_rot_in_the_open_file_mended_before_the_other_disk_is_replaced() {
     crate::storage::replace_disk(&mut mesh, "sender");
     assert_eq!(mesh.succeed("read", ""), "first\nopen breaker\nlast\n");
 }
+
+#[test]
+fn what_only_a_single_receiver_keeps_is_named_and_stops_the_replacement_of_its_disk() {
+    let mut mesh = Mesh::init();
+    mesh.configure("sender", |config| {
+        let stream = &mut config.endpoint.as_mut().unwrap().stream;
+        (stream.segment_bytes, stream.keep_bytes) = (1 << 14, Some(0));
+    });
+    mesh.start_all();
+    wait_until("the sender has pruned", || {
+        mesh.succeed("send", &crate::mesh::lines(1..=30));
+        mesh.status("receiver")["single_copy"][0]["first"] == 1
+    });
+    for end in ["sender", "receiver"] {
+        mesh.await_ok(&[end]);
+        assert_eq!(mesh.status(end)["answers"]["redundancy"]["is_good"], false);
+        let status = mesh.run(&format!("status {}", mesh.at(&[end])), "").stdout;
+        assert!(String::from_utf8(status).unwrap().contains("one copy positions 1 to "));
+    }
+    mesh.fail(&format!("scan {}", mesh.at(&["sender"])), "", "the other end's disk has the only copy");
+    mesh.succeed(&format!("scan {}", mesh.at(&["receiver"])), "");
+}
+
+#[test]
+fn a_scan_of_a_group_passes_only_if_it_has_read_every_member() {
+    let mesh = Mesh::running_groups();
+    let members = mesh.await_whole(crate::groups::RECEIVERS);
+    mesh.fail(&format!("scan {}", mesh.at(&members[..1])), "", "whose log is unread");
+    mesh.succeed(&format!("scan {}", mesh.at(&members)), "");
+}

@@ -8,6 +8,8 @@
 //! `tests/format-4` has the same from cdcd9d7f, without the exclusions, and the folders of a member of each end.
 //! `tests/format-5` has the same from c8e918b0, with the members' anchors too. In its `rolled-back`, `scada` had confirmed
 //! eight messages as an exclusive reader. Both ends then went back to four, and lines 105 to 108 took the other positions.
+//! `tests/format-6` has the same messages from 2c3666fd, with parity. Its `backup` is of another stream's receiver, with 244
+//! messages, most of them in one file whose parity has a single column.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -110,7 +112,7 @@ fn a_folder_of_format_2_is_carried_on_and_marked_so_that_its_version_refuses_it(
     assert!(mesh.succeed("read", "") == lines(1..=20));
     mesh.succeed("send --resume old", &lines(1..=30));
     for node in ["receiver", "sender"] {
-        assert!(mesh.path(node).join("data/format-6").exists());
+        assert!(mesh.path(node).join("data/format-7").exists());
     }
     replace_disk(&mut mesh, "receiver");
     assert!(mesh.succeed("read", "") == lines(1..=30));
@@ -125,9 +127,9 @@ fn folders_of_format_3_open_whole_and_outlast_the_loss_of_either() {
 }
 
 #[test]
-fn so_do_those_of_formats_4_and_5() {
-    for mesh in ["format-4", "format-5"].into_iter().map(open_whole) {
-        for mark in ["data/format-6", "config.anchor/format-6"] {
+fn so_do_those_of_formats_4_to_6() {
+    for mesh in ["format-4", "format-5", "format-6"].into_iter().map(open_whole) {
+        for mark in ["data/format-7", "config.anchor/format-7"] {
             assert!(["sender", "receiver"].iter().all(|node| mesh.path(node).join(mark).exists()));
         }
         lose_either(mesh);
@@ -135,8 +137,11 @@ fn so_do_those_of_formats_4_and_5() {
 }
 
 #[test]
-fn so_do_those_of_members_of_format_5() {
-    let mut mesh = groups_on_old_folders("format-5");
+fn so_do_those_of_members_of_formats_5_and_6() {
+    ["format-5", "format-6"].into_iter().map(groups_on_old_folders).for_each(open_members_whole);
+}
+
+fn open_members_whole(mut mesh: Mesh) {
     mesh.start_groups();
     let mark = fs::read_to_string(mesh.path("old/mark.member")).unwrap();
     mesh.succeed("send --resume old", &lines(1..=12));
@@ -146,7 +151,7 @@ fn so_do_those_of_members_of_format_5() {
     assert_eq!(mesh.status(mesh.await_whole(RECEIVERS)[0])["confirmed_through"], 4);
     mesh.succeed("send --resume old", &lines(1..=30));
     for member in [SENDERS[1], RECEIVERS[1]] {
-        assert!(mesh.status(member)["refilled_bytes"] == 0 && mesh.path(member).join("data/format-6").exists());
+        assert!(mesh.status(member)["refilled_bytes"] == 0 && mesh.path(member).join("data/format-7").exists());
     }
 }
 
@@ -189,6 +194,25 @@ fn the_folders_of_each_earlier_format_get_parity() {
     }
 }
 
+#[test]
+fn a_backup_of_format_6_is_whole_and_its_parity_mends_it_and_is_then_widened() {
+    let mut mesh = mesh_beside("format-6");
+    assert!(mesh.succeed("backup --verify old/backup", "").contains("whole at positions 1 to 244"));
+    let names = scree_node::folder::list(&mesh.path("old/backup/data")).unwrap();
+    let [log, parity] = [".log", ".parity"].map(|suffix| names.iter().find(|name| name.ends_with(suffix)).unwrap());
+    let mut file = fs::OpenOptions::new().write(true).open(mesh.path("old/backup/data").join(log)).unwrap();
+    file.write_all(&[0; 8192]).unwrap();
+    mesh.fail("backup --verify old/backup", "", "Its parity still makes up for that");
+
+    put_old_folders(&mesh, "backup/data", "receiver");
+    let size = |mesh: &Mesh| mesh.path("receiver/data").join(parity).metadata().unwrap().len();
+    let narrow = size(&mesh);
+    mesh.start("receiver");
+    assert!(mesh.succeed("read --allow-behind", "") == lines(1..=244));
+    mesh.succeed(&format!("scan {}", mesh.at(&["receiver"])), "");
+    wait_until("it is mended and widened", || mesh.status("receiver")["mended_files"] == 1 && size(&mesh) > narrow);
+}
+
 /// Both ends lack messages 5 to 8.
 #[test]
 fn old_files_before_a_gap_are_unproven_until_an_operator_vouches_for_them() {
@@ -217,8 +241,8 @@ fn old_files_before_a_gap_are_unproven_until_an_operator_vouches_for_them() {
 
 /// Its ring has the eight that were only accepted.
 #[test]
-fn a_senders_anchor_of_format_4_or_5_outlasts_its_data_folder() {
-    ["format-4", "format-5"].into_iter().map(mesh_on_old_folders).for_each(lose_senders_data);
+fn a_senders_anchor_of_formats_4_to_6_outlasts_its_data_folder() {
+    ["format-4", "format-5", "format-6"].into_iter().map(mesh_on_old_folders).for_each(lose_senders_data);
 }
 
 fn lose_senders_data(mut mesh: Mesh) {
@@ -350,7 +374,7 @@ fn so_do_check_and_the_start_once_the_earlier_program_has_stopped() {
         mesh.succeed("send", "line\n");
         mesh.await_whole(SENDERS);
         SENDERS.into_iter().for_each(|member| mesh.kill(member));
-        fs::remove_file(data.join("format-6")).unwrap();
+        fs::remove_file(data.join("format-7")).unwrap();
         fs::write(data.join("format-4"), "").unwrap();
     };
     run_and_stop(&mut mesh);
@@ -379,7 +403,7 @@ fn a_member_that_was_upgraded_on_an_old_backup_takes_a_newer_one() {
     };
     let put_back = |backup| {
         fs::remove_dir_all(&data).and_then(|()| fs::rename(backup, &data)).unwrap();
-        fs::rename(data.join("format-6"), data.join("format-4")).unwrap();
+        fs::rename(data.join("format-7"), data.join("format-4")).unwrap();
     };
     for backup in [&older, &newer] {
         run_and_stop(&mut mesh);
@@ -533,14 +557,14 @@ fn the_receipts_evidence_and_charters_of_an_earlier_version_hold() {
 #[test]
 fn the_files_of_a_later_version_are_refused() {
     let mesh = Mesh::init();
-    fs::write(mesh.path("sender/data/format-7"), "").unwrap();
+    fs::write(mesh.path("sender/data/format-8"), "").unwrap();
     let refuse = |command| {
-        let complaint = "has format-7, and this version reads only up to format-6";
+        let complaint = "has format-8, and this version reads only up to format-7";
         drop(mesh.fail(&format!("{command} --config sender/config.toml"), "", complaint))
     };
     ["sender", "check", "reinstate --overrule"].into_iter().for_each(refuse);
     fs::create_dir_all(mesh.path("sender/config.anchor")).unwrap();
-    fs::rename(mesh.path("sender/data/format-7"), mesh.path("sender/config.anchor/format-7")).unwrap();
+    fs::rename(mesh.path("sender/data/format-8"), mesh.path("sender/config.anchor/format-8")).unwrap();
     ["sender", "check"].into_iter().for_each(refuse);
     let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
     charter[..15].copy_from_slice(b"scree charter 2");

@@ -439,7 +439,7 @@ impl Backfiller {
     pub fn report(&self) -> Report {
         let far_lost = self.far_loss.map(|loss| Span::new(loss.first, loss.last));
         let lost: Spans = self.retention.lost.iter().chain(far_lost).collect();
-        let Refusals { version, readers } = self.inventory.refusals.clone();
+        let (Refusals { version, readers }, watermarks) = (self.inventory.refusals.clone(), self.retention.watermarks);
         let is_shared =
             |exchange: &Exchange| exchange.far_holes == Holes::None && exchange.far_refusals_version == version;
         Report {
@@ -456,6 +456,8 @@ impl Backfiller {
                 Role::Sender => self.inventory.watermarks.sender,
                 _ => self.pruned_through().min(self.inventory.watermarks.receiver),
             },
+            only_at_receiver: lost.gaps_in(Span::new(watermarks.receiver + 1, watermarks.sender)),
+            unscanned_hours: self.inventory.unscanned_hours,
             unreadable: self.unreadable.clone(),
             unproven: self.unproven(),
             missing: self.holes.clone(),

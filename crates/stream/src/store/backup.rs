@@ -45,7 +45,9 @@ impl Backup {
     }
 
     /// Reads every batch. What is damaged, or does not follow on from the batch before it, is then `lacked` too.
-    pub fn read_all(&mut self) -> io::Result<()> {
+    /// It must go as far as `last`.
+    pub fn read_all(&mut self, last: u64) -> io::Result<()> {
+        self.span.last = self.span.last.max(last);
         let (mut sound, mut last) = (Spans::default(), None::<Mark>);
         Cursor::uncached(&self.log, self.span.first).survey(self.span, |record| {
             if let Ok(batch) = Batch::parse(record.body) {

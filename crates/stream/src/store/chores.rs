@@ -146,6 +146,7 @@ impl Chores {
             lacks_room_for_parity: self.parity.lacks_room(),
             flawed: self.log.flawed(),
             mended_files: self.log.mended_files(),
+            unscanned_hours: self.memory.scan_age.hours(),
             finds: self.finds(&extents),
             last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
             untied: extents.untied(self.watermark()),
@@ -221,12 +222,19 @@ impl Chores {
             reserve.spend_on(|| self.memory.keep_scan_place(self.scrubber.place)),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
+        let has_pass_ended = self.scrubber.take_has_pass_ended() | store.0.ordered_scans.take_has_ended();
+        self.memory.scan_age.advance(tend.now, has_pass_ended);
+        let age_kept = reserve.spend_on(|| self.memory.scan_age.keep());
         reserve.replenish(!tend.lends_room);
         let tended = store.tend_log();
         self.parity.set_starting(self.scrubber.is_opening_files());
         self.parity.step(appended_bytes as u64);
         let spare_is_unfinished = tended?;
-        outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
+        outcomes
+            .into_iter()
+            .chain([age_kept])
+            .collect::<io::Result<()>>()
+            .map(|()| Yield::Tended { spare_is_unfinished })
     }
 
     fn prune(&mut self, store: &Store, tend: &Tend, needless: u64, is_full: bool) -> io::Result<()> {

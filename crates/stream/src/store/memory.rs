@@ -9,6 +9,7 @@ use scree_log::{Disk, Log, Span, Spans, is_full};
 
 use super::anchor::of_anchor;
 use super::kept::Kept;
+use super::scan_age::ScanAge;
 use crate::Role;
 use crate::StreamId;
 use crate::retention::{Refusals, Retention, Watermarks};
@@ -19,6 +20,7 @@ pub struct Memory {
     receivers_watermark: Kept<u64>,
     alarms: Kept<Alarms>,
     scan: Kept<u64>,
+    pub scan_age: ScanAge,
     /// As they were found, or were last synced wherever they are kept.
     refusals: Refusals,
     anchored: Option<AnchoredRefusals>,
@@ -63,9 +65,10 @@ impl Memory {
         let shared = pruning.get().filter(|_| role == Role::Receiver).map_or(0, |pruning| pruning.senders_watermark);
         let first_watermark = super::legacy::registers::receivers_watermark(shared, held);
         let scan = Kept::open_or_discard(disk.clone(), "scan")?;
+        let scan_age = ScanAge::open(disk.clone())?;
         let (receivers_watermark, alarms) = (Kept::open(disk.clone(), "floor")?, Kept::<Alarms>::open(disk, "alarms")?);
         let refusals = alarms.get().map(|alarms| alarms.refusals.clone()).unwrap_or_default();
-        Ok(Memory { pruning, receivers_watermark, alarms, scan, refusals, anchored: None, first_watermark })
+        Ok(Memory { pruning, receivers_watermark, alarms, scan, scan_age, refusals, anchored: None, first_watermark })
     }
 
     /// Keeps the refusals in the anchor too, and says whether that had any version of them.

@@ -15,7 +15,8 @@ use super::{OpenError, lock};
 use crate::limits::{BACKFILL_ROOM_BYTES_MAX, BACKFILL_ROOM_SEGMENTS, BATCH_ROOM_BYTES_MAX, RESERVE_BYTES_MAX};
 use crate::{Digest, Role, Settings};
 
-const NAME: &str = "reserve";
+/// The name of its file.
+pub const RESERVE: &str = "reserve";
 
 pub struct Reserve {
     disk: Mutex<Arc<dyn Disk>>,
@@ -119,7 +120,7 @@ impl Reserve {
         let room_bytes = if waits { room_bytes.min(margin) } else { 0 };
         // A restore may have left a file without room behind it, or one that is somebody else's.
         if rewrite(&*disk, bytes + batch_bytes + room_bytes).is_err() {
-            disk.remove(NAME).and_then(|()| disk.sync()).ok();
+            disk.remove(RESERVE).and_then(|()| disk.sync()).ok();
         }
         let reserve = Reserve {
             disk: disk.into(),
@@ -147,37 +148,37 @@ impl Reserve {
 
     fn fill(&self, disk: &dyn Disk, bytes: u64) {
         let resize = || {
-            let file = disk.create(NAME)?;
+            let file = disk.create(RESERVE)?;
             match file.size()? {
                 size if size < bytes => file.write_at(size, &vec![0; (bytes - size) as usize]),
                 size if size > bytes => release(disk, |_| bytes).map(drop),
                 _ => Ok(()),
             }
         };
-        let has_no_room = resize().is_err_and(|error| is_full(&error));
-        self.was_folder_full.fetch_or(has_no_room, Ordering::Relaxed);
-        let is_short = has_no_room || bytes < self.bytes + self.batch_bytes + self.room_bytes;
+        let refusal = resize().err().filter(is_full);
+        self.was_folder_full.fetch_or(refusal.as_ref().is_some_and(|it| !AtFloor::is_cause_of(it)), Ordering::Relaxed);
+        let is_short = refusal.is_some() || bytes < self.bytes + self.batch_bytes + self.room_bytes;
         self.is_short.store(is_short, Ordering::Relaxed);
     }
 }
 
 fn rewrite(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
-    let file = disk.open(NAME)?;
+    let file = disk.open(RESERVE)?;
     file.write_at(0, &vec![0; file.size()?.min(bytes_max) as usize])
 }
 
 /// Gives its size before. Some file systems give the room back only at the sync.
 fn release(disk: &dyn Disk, kept: impl FnOnce(u64) -> u64) -> io::Result<u64> {
-    let file = disk.open(NAME)?;
+    let file = disk.open(RESERVE)?;
     let size = file.size()?;
     let kept = kept(size);
     match file.truncate(kept).and_then(|()| file.sync()) {
         // A full btrfs may have no room to shorten a file, but can still remove it.
         Err(error) if is_full(&error) => {
             drop(file);
-            disk.remove(NAME).and_then(|()| disk.sync())?;
+            disk.remove(RESERVE).and_then(|()| disk.sync())?;
             if kept > 0 {
-                disk.create(NAME).and_then(|file| file.write_at(0, &vec![0; kept as usize])).ok();
+                disk.create(RESERVE).and_then(|file| file.write_at(0, &vec![0; kept as usize])).ok();
             }
             Ok(size)
         }
@@ -190,6 +191,19 @@ mod tests {
     use scree_log::SimDisk;
 
     use super::*;
+
+    #[test]
+    fn neither_a_floor_nor_a_full_anchor_is_a_full_log() {
+        let reserve = Reserve::open(Arc::new(SimDisk::default()), Role::Sender, &Settings::default());
+        let full = || io::Error::from(io::ErrorKind::StorageFull);
+        for (error, is_log_full) in
+            [(AtFloor.into(), false), (super::super::anchor::of_anchor(full()), false), (full(), true)]
+        {
+            reserve.note_failure(&error);
+            let fullness = reserve.take_fullness();
+            assert!(fullness.has_refused && [fullness.is_folder_full, fullness.is_log_full()] == [is_log_full; 2]);
+        }
+    }
 
     #[test]
     fn a_start_that_borrows_the_reserve_has_a_seed_of_its_own() {

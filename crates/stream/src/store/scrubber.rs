@@ -2,7 +2,7 @@
 
 use std::io;
 
-use scree_log::{BadFile, Cursor, Log, OpenFiles, Span, Spans};
+use scree_log::{BadFile, Cursor, Cut, Log, OpenFiles, Span, Spans};
 use serde::Serialize;
 
 use crate::limits::{
@@ -18,6 +18,7 @@ pub struct Scrubber {
     suspects: Spans,
     /// What is left of the pass that is under way.
     pass: Option<Span>,
+    has_pass_ended: bool,
     /// How far that had come a moment ago, even before this start, or 0.
     pub place: u64,
     /// Of the log, since the small and the open files had their turn.
@@ -52,6 +53,7 @@ impl Scrubber {
             cursor,
             suspects,
             pass: None,
+            has_pass_ended: false,
             place,
             slices: 0,
             open_files,
@@ -68,6 +70,10 @@ impl Scrubber {
 
     pub fn suspects(&self) -> &Spans {
         &self.suspects
+    }
+
+    pub fn take_has_pass_ended(&mut self) -> bool {
+        std::mem::take(&mut self.has_pass_ended)
     }
 
     pub fn is_opening_files(&self) -> bool {
@@ -114,6 +120,7 @@ impl Scrubber {
         }
         if self.pass.is_none() {
             (self.cursor, self.rest, self.unproven_bytes) = (Cursor::uncached(&self.log, 1), SCRUB_REST, 0);
+            self.has_pass_ended = true;
         } else if self.slices < SCRUB_SMALL_FILES {
             return Ok(Scrubbed::Slice);
         }
@@ -152,6 +159,8 @@ pub struct Scanned {
     pub damaged: Spans,
     /// The files that are whole only with their parity.
     pub flawed: Spans,
+    /// With the last step, what the files that are set aside have lost.
+    pub damaged_aside: Spans,
 }
 
 impl Scanned {
@@ -160,8 +169,18 @@ impl Scanned {
         let next = read_slice(log, &mut Cursor::uncached(log, span.first), span, SCAN_BYTES)?;
         let next = next.filter(|&next| next <= span.last);
         log.check_parity(Span::new(span.first, next.map_or(span.last, |next| next - 1)));
-        Ok(Scanned { next, damaged: log.unmended(), flawed: log.flawed() })
+        let damaged_aside = if next.is_none() { damaged_aside(log)? } else { Spans::default() };
+        Ok(Scanned { next, damaged: log.unmended(), flawed: log.flawed(), damaged_aside })
     }
+}
+
+/// One that is superseded has nothing that was promised and that the stream lacks.
+fn damaged_aside(log: &Log) -> io::Result<Spans> {
+    let mut damaged = Spans::default();
+    for offcut in log.offcuts()?.iter().filter(|offcut| offcut.cut != Cut::Superseded) {
+        log.lacked_in_offcut(offcut)?.iter().for_each(|span| damaged.insert(span));
+    }
+    Ok(damaged)
 }
 
 /// Gives the position to go on from, unless the log has ended.

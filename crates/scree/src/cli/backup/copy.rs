@@ -4,14 +4,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, Metadata};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use scree_base::{NodeId, PublicKey, Signed, decode, encode};
-use scree_log::{LooseFile, Overlay, or_if_gone};
+use scree_log::{Disk, LooseFile, LooseRecords, Overlay, Spans, or_if_gone};
 use scree_node::layout::{stream_folder, stream_of};
 use scree_node::{folder, output};
 use scree_stream::{Backup, Declaration, Digest, FORMAT, MAIN, Settings};
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 const DATA: &str = "data";
 const MANIFEST: &str = "manifest.json";
+const COPY_BYTES: usize = 1 << 20;
 const DAMAGED: &str = "its manifest is damaged";
 /// Each takes only what has changed during the last, so a copy that outruns the stream needs three or four.
 const PASSES_MAX: usize = 20;
@@ -35,7 +37,10 @@ struct Manifest {
     /// The root key and the stream's declaration, in hexadecimal, unless it is `main`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     declaration: Option<String>,
-    /// In `main`'s, the other streams that this backup was to have.
+    /// The last position that it had when it was taken. A start would take damage near the end for a torn write.
+    #[serde(default)]
+    last: u64,
+    /// The other streams that this backup was to have. In one of format 6 only `main`'s manifest says.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     streams: Vec<String>,
 }
@@ -60,12 +65,13 @@ pub fn take(end: NodeId, settings: &Settings, source: &Path, target: &Path, stre
     let (manifest_path, copy) = &places(target, settings.declaration.as_ref().map_or(MAIN, |it| &it.name));
     let created = DirBuilder::new().recursive(true).mode(0o700).create(copy);
     created.with_context(|| format!("cannot create {}", copy.display()))?;
-    let (mut mirror, mut last_lacked) = (Mirror { source, copy, files: BTreeMap::new() }, None);
+    let (mut mirror, mut last_lacked, mut last) = (Mirror { source, copy, files: BTreeMap::new() }, None, 0);
     // The first pass may take hours, and only brings the copy near.
     mirror.pass()?;
     for passes_left in (0..PASSES_MAX).rev() {
         let has_end = mirror.pass()?;
-        match open(end, settings, copy).map(|backup| backup.lacked) {
+        let opened = open(end, settings, Overlay::new(copy, folder::list(copy)?));
+        match opened.inspect(|backup| last = backup.span.last).map(|backup| backup.lacked) {
             Ok(lacked) if has_end && (lacked.is_empty() || last_lacked.as_ref() == Some(&lacked)) => break,
             Ok(_) if passes_left == 0 => {
                 bail!("the data folder changes faster than it can be copied, as in a backfill")
@@ -74,10 +80,12 @@ pub fn take(end: NodeId, settings: &Settings, source: &Path, target: &Path, stre
             outcome => last_lacked = outcome.ok(),
         }
     }
-    let files = mirror.files.into_keys().map(|name| Ok((name.clone(), digest_of(copy, &name)?)));
+    // From the cache, which has what was copied. The check that follows reads what the device has made of it.
+    let written = Overlay::new(copy, folder::list(copy)?);
+    let files = mirror.files.into_keys().map(|name| Ok((name.clone(), digest_of(&written, &name)?)));
     let declaration = settings.declaration.as_ref().map(|it| hex::encode(encode(&(it.signer(), it.signed()))));
     let manifest =
-        Manifest { end, settings: settings.clone(), files: files.collect::<Result<_>>()?, declaration, streams };
+        Manifest { end, settings: settings.clone(), files: files.collect::<Result<_>>()?, declaration, last, streams };
     output::sync_folders(&[copy.clone(), target.join(DATA)])?;
     output::write_synced(manifest_path, &serde_json::to_vec_pretty(&manifest)?)
 }
@@ -85,17 +93,23 @@ pub fn take(end: NodeId, settings: &Settings, source: &Path, target: &Path, stre
 /// Those that the backup has, or was to have.
 pub fn streams(target: &Path) -> Result<BTreeSet<String>> {
     let names = folder::list(&target.join(DATA))?;
-    let mut streams = BTreeSet::from_iter(names.iter().filter_map(|name| stream_of(name)).map(str::to_owned));
-    if streams.is_empty() || names.len() > streams.len() || target.join(MANIFEST).exists() {
-        streams.extend(read_manifest(&target.join(MANIFEST))?.streams.into_iter().chain([MAIN.to_owned()]));
+    let manifests = folder::list(target)?.into_iter().filter_map(|name| Some(name.strip_suffix(".json")?.to_owned()));
+    let found = names.iter().cloned().chain(manifests).filter_map(|name| Some(stream_of(&name)?.to_owned()));
+    let mut streams = BTreeSet::from_iter(found);
+    if streams.is_empty() || names.iter().any(|name| stream_of(name).is_none()) || target.join(MANIFEST).exists() {
+        streams.insert(MAIN.to_owned());
     }
+    // One that cannot be read fails its own stream's check.
+    let named = streams.iter().filter_map(|stream| read_manifest(&places(target, stream).0).ok());
+    let named = Vec::from_iter(named.flat_map(|manifest| manifest.streams));
+    streams.extend(named);
     Ok(streams)
 }
 
 /// Reads all of one stream, and changes nothing.
 pub fn verify(target: &Path, stream: &str) -> Result<Backup> {
     let (manifest_path, copy) = &places(target, stream);
-    let Manifest { end, mut settings, files, declaration, .. } = read_manifest(manifest_path)?;
+    let Manifest { end, mut settings, files, declaration, last, .. } = read_manifest(manifest_path)?;
     if let Some(text) = declaration {
         let read = || decode::<(PublicKey, Signed<Declaration>)>(&hex::decode(text).ok()?).ok();
         settings.declaration = Some(read().and_then(|(root, it)| it.verify(&root).ok()).context(DAMAGED)?);
@@ -105,13 +119,29 @@ pub fn verify(target: &Path, stream: &str) -> Result<Backup> {
     if let Some(stranger) = names.iter().find(|name| !files.contains_key(*name)) {
         bail!("{DATA}/{stranger} has been added to it");
     }
+    let device = || Overlay::uncached(copy, names.iter().cloned().collect());
+    let disk = device();
     for (name, digest) in &files {
         ensure!(names.contains(name), "{DATA}/{name} is missing");
-        ensure!(digest_of(copy, name)? == *digest, "{DATA}/{name} has changed");
+        ensure!(digest_of(&disk, name)? == *digest, "{DATA}/{name} has changed");
     }
-    let mut backup = open(end, &settings, copy)?;
-    backup.read_all().context("cannot read its log")?;
+    let mut backup = open(end, &settings, device())?;
+    let cut_off = last_in_damaged_files(&disk, backup.span.last).context("cannot read its log")?;
+    backup.read_all(last.max(cut_off)).context("cannot read its log")?;
     Ok(backup)
+}
+
+/// Of the sealed files that go beyond `end`, or 0. Intact ones there are of a history that the stream went on without.
+fn last_in_damaged_files(disk: &dyn Disk, end: u64) -> io::Result<u64> {
+    let (names, mut last) = (disk.list()?, 0);
+    let sealed = names.iter().filter(|name| name.ends_with(".log")).filter_map(|name| LooseFile::from_name(name));
+    for file in sealed.filter(|file| file.span.is_some_and(|span| span.last > end)) {
+        let LooseRecords { intact, due, .. } = file.read(disk)?;
+        if !Spans::from_iter(intact.iter().map(|record| record.span)).gaps_in(due).is_empty() {
+            last = last.max(due.last);
+        }
+    }
+    Ok(last)
 }
 
 /// Its manifest and its files. These lie as in a data folder, so one restore brings back all streams.
@@ -123,28 +153,47 @@ fn places(target: &Path, stream: &str) -> (PathBuf, PathBuf) {
 }
 
 fn read_manifest(path: &Path) -> Result<Manifest> {
-    let name = path.file_name().unwrap_or_default().display();
-    let manifest = fs::read(path).with_context(|| format!("cannot read {name}, which a backup gets at its end"))?;
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let disk = Overlay::uncached(path.parent().unwrap_or(path), vec![name.to_string()]);
+    let manifest = read(&disk, &name).with_context(|| format!("cannot read {name}, which a backup gets at its end"))?;
     serde_json::from_slice(&manifest).context(DAMAGED)
 }
 
-fn open(end: NodeId, settings: &Settings, copy: &Path) -> Result<Backup> {
-    let names = folder::list(copy)?;
+fn open(end: NodeId, settings: &Settings, copy: Overlay) -> Result<Backup> {
+    let names = copy.list()?;
     let is_later = |name: &&String| name.starts_with("format-") && (name.len(), name.as_str()) > (FORMAT.len(), FORMAT);
     if let Some(later) = names.iter().find(is_later) {
         bail!("the data folder has {later}, and this version reads only up to {FORMAT}");
     }
-    let opened = Backup::open(settings.role_of(end), Arc::new(Overlay::new(copy, names)), settings)
-        .context("a start would refuse it")?;
+    let opened = Backup::open(settings.role_of(end), Arc::new(copy), settings).context("a start would refuse it")?;
     opened.context("the data folder has no stream yet")
 }
 
-fn digest_of(copy: &Path, name: &str) -> Result<Option<String>> {
+fn digest_of(copy: &dyn Disk, name: &str) -> Result<Option<String>> {
     if name.ends_with(".log") {
         return Ok(None);
     }
-    let bytes = fs::read(copy.join(name)).with_context(|| format!("cannot read {DATA}/{name}"))?;
+    let bytes = read(copy, name).with_context(|| format!("cannot read {DATA}/{name}"))?;
     Ok(Some(Digest::of(&bytes).to_string()))
+}
+
+fn read(disk: &dyn Disk, name: &str) -> io::Result<Vec<u8>> {
+    let file = disk.open_to_read(name)?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes).map(|_| bytes)
+}
+
+/// The library's copying lets XFS and btrfs share the blocks, and the same bad ones would then spoil both files.
+fn copy_bytes(from: &Path, to: &Path) -> io::Result<()> {
+    let mut source = fs::File::open(from)?;
+    let mut copy = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(to)?;
+    let mut buffer = vec![0; COPY_BYTES];
+    loop {
+        match source.read(&mut buffer)? {
+            0 => return Ok(()),
+            bytes => copy.write_all(&buffer[..bytes])?,
+        }
+    }
 }
 
 impl Mirror<'_> {
@@ -177,7 +226,7 @@ impl Mirror<'_> {
             let metadata = from.metadata()?;
             let version = Version::of(&metadata);
             if metadata.is_file() && (version.is_none() || self.files.get(name) != Some(&version)) {
-                fs::copy(&from, &to)?;
+                copy_bytes(&from, &to)?;
                 self.files.insert(name.to_owned(), version);
             }
             Ok(())

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Error, Result, bail, ensure};
 use itertools::Itertools;
 use scree_node::{Config, folder, output};
+use scree_node::{SiteStream, SiteStreams};
 use scree_stream::MAIN;
 
 use super::scope::stream_name;
@@ -59,18 +60,20 @@ impl Backup {
 
     /// Gives the streams that failed.
     fn take(&self, config: &Config) -> Result<Vec<(String, Error)>> {
-        let (endpoint, target) = (config.endpoint()?, &self.folder);
+        let target = config.endpoint().map(|_| &self.folder)?;
         ensure!(folder::list(target)?.is_empty(), "{} is not empty; give each backup a new folder", target.display());
         // One that the config leaves out fails, so that the backup does not pass for whole.
-        let others = match &self.stream {
-            Some(_) => Vec::new(),
-            None => endpoint.streams.keys().cloned().chain(config.site_streams().left_out()?).collect(),
+        let SiteStreams { all, unlisted } = match &self.stream {
+            Some(name) => SiteStreams { all: vec![config.stream(name)], unlisted: None },
+            None => config.site_streams(),
         };
-        let first = self.stream.as_deref().unwrap_or(MAIN);
-        let streams =
-            [(first, others.clone())].into_iter().chain(others.iter().map(|name| (name.as_str(), Vec::new())));
-        let take = |name, others| take(&config.stream(name).config()?, target, others);
-        Ok(streams.filter_map(|(name, others)| Some((name.to_owned(), take(name, others).err()?))).collect())
+        let take = |stream: &SiteStream| {
+            let others = all.iter().map(|it| it.name.clone()).filter(|name| *name != stream.name);
+            take(&stream.config()?, target, others.collect())
+        };
+        let failures = all.iter().filter_map(|stream| Some((stream.name.clone(), take(stream).err()?)));
+        let unlisted = unlisted.map(|error| (MAIN.to_owned(), error.context("this site may have had further streams")));
+        Ok(failures.chain(unlisted).collect())
     }
 
     fn is_unsound(&self) -> String {

@@ -37,6 +37,65 @@ fn a_backup_has_every_stream_and_one_restore_brings_back_all() {
 }
 
 #[test]
+fn a_backup_of_the_site_that_has_nothing_of_main_fails_its_check() {
+    let mut mesh = init();
+    super::isolation::give_own_volumes(&mesh, "sender");
+    mesh.start_all();
+    STREAMS.into_iter().for_each(|(name, from, _)| drop(save(&mesh, from, name, 1)));
+    mesh.kill("sender");
+    fs::remove_dir_all(mesh.path("sender/data")).and_then(|()| fs::create_dir(mesh.path("sender/data"))).unwrap();
+    mesh.fail("backup --config sender/config.toml all", "", "no stream yet");
+    mesh.fail("backup --verify all", "", "cannot read manifest.json");
+    mesh.succeed("backup --verify all --stream history", "");
+}
+
+#[test]
+fn a_drain_closes_nothing_while_a_stream_has_messages_set_aside_and_a_scan_reads_those() {
+    let mut mesh = running();
+    let (at, data) = (mesh.at(&["sender"]), mesh.path("sender/data/stream-history"));
+    mesh.kill("sender");
+    let aside = data.join(format!("{:020}-{:020}-99-{:016x}.contradicted.aside", 1, 1, 7));
+    fs::write(&aside, [0; 99]).unwrap();
+    mesh.start("sender");
+    wait_until("it is reported", || mesh.status("sender")["findings"].to_string().contains("set_aside"));
+    mesh.fail(&format!("drain {at}"), "", "may lack: positions 1 to 1 of history");
+    save(&mesh, "sender", "history", 2);
+    mesh.fail(&format!("scan {at}"), "", "damage in what it has set aside, at positions 1 to 1");
+    fs::remove_file(aside).unwrap();
+    wait_until("it drains", || mesh.run(&format!("drain {at}"), "").status.success());
+}
+
+#[test]
+fn the_sites_status_and_a_drain_name_what_a_further_stream_has_given_up() {
+    let mut mesh = running();
+    let (at, sites) = (mesh.at(&["sender"]), ["sender", "receiver"]);
+    for site in sites {
+        mesh.succeed(&format!("backup --config {site}/config.toml {site}.backup"), "");
+    }
+    (2..=3).for_each(|seq| drop(save(&mesh, "sender", "history", seq)));
+    mesh.await_ok(&["sender"]);
+    sites.into_iter().for_each(|site| mesh.kill(site));
+    for site in sites {
+        let data = mesh.path(site).join("data/stream-history");
+        fs::remove_dir_all(&data).unwrap();
+        mesh.copy_folder(&mesh.path(&format!("{site}.backup/data/stream-history")), &data);
+        mesh.start(site);
+    }
+    let stop_id = |mesh: &Mesh| mesh.status("sender")["streams"]["history"]["stop_id"].as_str().map(str::to_owned);
+    wait_until("it stops", || stop_id(&mesh).is_some());
+    let order = format!("reinstate --overrule --stream history --stop {}", stop_id(&mesh).unwrap());
+    mesh.kill("sender");
+    mesh.succeed(&format!("{order} --config sender/config.toml"), "");
+    mesh.start("sender");
+    let given_up = "positions 2 to 3 of history, which may have been saved and read";
+    wait_until("the status says so", || {
+        String::from_utf8(mesh.run(&format!("status {at}"), "").stdout).unwrap().contains(given_up)
+    });
+    assert_eq!(mesh.status("sender")["streams"]["history"]["report"]["rolled_back"][0]["last"], 3);
+    assert!(mesh.succeed(&format!("drain {at}"), "").contains(given_up));
+}
+
+#[test]
 fn one_stream_can_be_drained_while_the_others_go_on() {
     let mesh = running();
     let at = mesh.at(&["sender"]);
