@@ -12,7 +12,7 @@ use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
 use scree_group::{Member, Roster};
 use scree_net::Identity;
 use scree_node::{Config, SiteStream, StreamFile};
-use scree_stream::{Endpoint, MAIN, Receiver, Report};
+use scree_stream::{Endpoint, MAIN, Receiver};
 use tokio::sync::watch;
 
 use crate::call_error::{CallError, Cause};

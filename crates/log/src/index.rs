@@ -165,6 +165,7 @@ impl Index {
 
     pub fn note_rewritten(&mut self, id: SegmentId) {
         self.flawed.remove(&id);
+        self.segments.entry(id).and_modify(|segment| segment.rewrites += 1);
         self.rewrites += 1;
     }
 

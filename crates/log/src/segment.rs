@@ -44,6 +44,8 @@ pub(crate) struct Segment {
     /// Its file has gone, and may be put back. So it keeps its place, and is pruned by name.
     pub is_away: bool,
     pub has_parity: bool,
+    /// How often this start has written its file anew. A reader may still have an earlier one open.
+    pub rewrites: u32,
     /// Found by readers in this run of the process.
     pub damaged: Spans,
     /// The part of that which the device failed to read, and which so may be intact.
@@ -62,6 +64,7 @@ impl Segment {
             is_aside: false,
             is_away: false,
             has_parity: false,
+            rewrites: 0,
             damaged: Spans::default(),
             unreadable: Spans::default(),
             shown_through: u64::MAX,

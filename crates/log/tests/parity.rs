@@ -306,6 +306,15 @@ fn the_parity_of_a_rotten_file_does_not_make_way_and_the_flaw_shows_until_there_
 }
 
 #[test]
+fn the_simulated_disk_counts_what_the_removal_of_parity_destroys() {
+    let rig = Rig::with_parity(100);
+    rig.rot(&rig.names(".log")[0], 0, 1);
+    assert!(rig.disk.take_destroyed().is_empty() && rig.disk.holds(&record(1)));
+    rig.disk.remove(&rig.names(".parity")[0]).unwrap();
+    assert!(rig.disk.take_destroyed() == [record(1)]);
+}
+
+#[test]
 fn a_rewrite_that_fails_leaves_the_flaw_in_sight() {
     let mut rig = Rig::with_parity(100);
     rig.rot(&rig.names(".log")[0], PAGE, PAGE);

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use scree_base::reed_solomon::{Numbered, rebuild};
 
 use super::code::{Shape, Table};
+use crate::index::Index;
 use crate::lock::lock;
 use crate::record::{Scanner, UnmendedUntil};
 use crate::segment::{Segment, SegmentId};
@@ -18,7 +19,7 @@ type Blocks = Vec<(usize, Vec<u8>)>;
 
 pub struct Mended {
     /// Is told that its segment is flawed, or that the parity falls short.
-    owner: Option<(Log, SegmentId)>,
+    owner: Option<(Log, Segment)>,
     bytes: u64,
     shape: Shape,
     file: Box<dyn File>,
@@ -51,7 +52,7 @@ impl Mended {
     /// `None` if either file is gone, or the parity's table is damaged. It reads the device, which is what has to be mended.
     pub fn open(log: &Log, segment: &Segment, unmended_until: UnmendedUntil) -> io::Result<Option<Mended>> {
         let mended = Mended::open_loose(log.disk(), segment, &segment.sealed_name(), unmended_until)?;
-        Ok(mended.map(|it| Mended { owner: Some((log.clone(), segment.id)), ..it }))
+        Ok(mended.map(|it| Mended { owner: Some((log.clone(), segment.clone())), ..it }))
     }
 
     /// The same for a file that is part of no log.
@@ -87,12 +88,22 @@ impl Mended {
         let Some((_, found)) = rebuilt.iter().find(|(it, _)| *it == number) else {
             let end = ((number + 1) * self.shape.block_bytes) as u64;
             self.unmended_until.fetch_max(if *has_read_errors { end } else { 0 }, Relaxed);
-            self.owner.iter().for_each(|(log, id)| log.index().note_weak(*id));
+            self.tell(Index::note_weak);
             return Ok(false);
         };
         block.copy_from_slice(found);
-        self.owner.iter().for_each(|(log, id)| log.index().note_flawed(*id));
+        self.tell(Index::note_flawed);
         Ok(true)
+    }
+
+    /// Unless the file has been written anew since it was opened.
+    fn tell(&self, note: fn(&mut Index, SegmentId)) {
+        if let Some((log, segment)) = &self.owner {
+            let mut index = log.index();
+            if index.get(segment.id).is_some_and(|it| it.rewrites == segment.rewrites) {
+                note(&mut index, segment.id);
+            }
+        }
     }
 
     fn rebuild(&self, column: usize) -> io::Result<Column> {

@@ -1,12 +1,12 @@
 //! Which intact records a simulated disk holds, and which ones the program has destroyed.
 //!
-//! Read errors may pass, so they hide nothing here.
+//! Read errors may pass, so they hide nothing here. What parity gives back counts as intact, so its removal can destroy too.
 
 use super::SimDisk;
 use crate::lock::lock;
 use crate::record::Scanner;
-use crate::segment::{Segment, salt_of_unsealed_name};
-use crate::{Disk, Offcut, Record, Ring};
+use crate::segment::{PARITY, Segment, salt_of_unsealed_name};
+use crate::{Disk, LooseFile, Offcut, Record, Ring, Spans};
 
 impl SimDisk {
     /// Those that removals, renames and truncations have taken since the last call. The first call begins the watch.
@@ -32,7 +32,11 @@ impl SimDisk {
     pub(super) fn watching<T>(&self, names: impl FnOnce() -> Vec<String>, change: impl FnOnce() -> T) -> T {
         let is_watched = self.state().destroyed.is_some();
         let Some(names) = is_watched.then(names) else { return change() };
-        let records = || names.iter().flat_map(|name| self.records_in(name)).collect::<Vec<_>>();
+        let has_parity_there = |name: &String| parity_of(name).is_some_and(|parity| names.contains(&parity));
+        let mut owners =
+            if names.iter().any(|it| it.ends_with(PARITY)) { self.list().unwrap_or_default() } else { Vec::new() };
+        owners.retain(has_parity_there);
+        let records = || names.iter().chain(&owners).flat_map(|name| self.records_in(name)).collect::<Vec<_>>();
         let (before, outcome, after) = (records(), change(), records());
         self.state().destroyed.get_or_insert_default().extend(before.into_iter().filter(|it| !after.contains(it)));
         outcome
@@ -42,7 +46,20 @@ impl SimDisk {
         let named = Segment::from_sealed_name(name).or_else(|| Some(Offcut::from_name(name)?.segment));
         let salt = named.as_ref().map(|it| it.id.salt).or_else(|| salt_of_unsealed_name(name));
         let is_named = |record: &Record| named.as_ref().is_none_or(|it| it.span().contains(record.span.last));
-        self.scan(name, |_| salt).into_iter().filter(is_named).collect()
+        let intact = Vec::from_iter(self.scan(name, |_| salt).into_iter().filter(is_named));
+        let lacks =
+            |it: &Segment| !Spans::from_iter(intact.iter().map(|record| record.span)).gaps_in(it.span()).is_empty();
+        named.filter(lacks).and_then(|_| self.mend(name)).unwrap_or(intact)
+    }
+
+    /// What the file gives with the help of its parity.
+    fn mend(&self, name: &str) -> Option<Vec<Record>> {
+        let copy = SimDisk::default();
+        for name in [name, &parity_of(name)?] {
+            let content = self.state().find(name).ok()?;
+            copy.create(name).and_then(|file| file.write_at(0, lock(&content).bytes())).ok()?;
+        }
+        Some(LooseFile::from_name(name)?.read(&copy).ok()?.intact)
     }
 
     fn scan(&self, name: &str, salt: impl FnOnce(&[u8]) -> Option<u64>) -> Vec<Record> {
@@ -54,4 +71,8 @@ impl SimDisk {
         let records = std::iter::from_fn(|| scanner.next(end).ok()?).map(|entry| entry.record);
         records.filter(|record| !record.span.is_empty()).collect()
     }
+}
+
+fn parity_of(name: &str) -> Option<String> {
+    LooseFile::from_name(name)?.parity_name()
 }

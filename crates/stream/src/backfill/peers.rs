@@ -24,7 +24,7 @@ use crate::wire::Backfill;
 /// The first blob of a direct message between members.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum PeerMessage {
-    /// After each tending. A sender's leader adds a blob with all that the receiver lacks and was not given, if it knows that.
+    /// After each tending.
     Stock(Stock),
     /// `id` is the asker's clock, in milliseconds.
     Ask { id: u32, first: u64, last: u64 },
@@ -37,6 +37,8 @@ pub enum PeerMessage {
         /// With the first answer to each incarnation.
         ages: Vec<Age>,
     },
+    /// From a sender's leader, ahead of the stock with that serial: all that the receiver lacks and was not given.
+    Owed { serial: u64, spans: Vec<(u64, u64)> },
 }
 
 /// What one member's folder has.
@@ -164,11 +166,16 @@ impl Peers {
                     if end == Role::Sender && member.leader() == Some(seat) {
                         let own = |name: &String| (name.clone(), *retention.confirmations.get(name).unwrap_or(&0));
                         retention.confirmations = stock.confirmations.keys().map(own).collect();
-                        self.owed = blobs.next().and_then(|blob| decode::<Vec<_>>(&blob).ok()).map(|it| spans(&it));
                     }
                     peer.stock = Some(stock);
                     peer.measure(&self.base);
                     peer.raise(&self.base, retention);
+                }
+                Some(PeerMessage::Owed { serial, spans: owed })
+                    if member.leader() == Some(seat)
+                        && peer.stock.as_ref().is_none_or(|known| known.serial <= serial) =>
+                {
+                    self.owed = Some(spans(&owed));
                 }
                 Some(PeerMessage::Ask { id, first, last }) => peer.want = Some((id, Span::new(first.max(1), last))),
                 Some(PeerMessage::Give { id, base, first, last, ages }) => {
@@ -235,10 +242,14 @@ impl Peers {
             missing,
             shared: None,
         };
-        let owed = Vec::from_iter(owed.map(|owed| Bytes::from(encode(&abridge(owed)))));
         for (&seat, peer) in &self.peers {
+            // That nothing is owed matters only to one that has files which it may be sparing.
+            let may_spare = peer.stock.as_ref().is_some_and(|it| it.has_files_through(watermarks.sender));
+            if let Some(owed) = owed.filter(|owed| may_spare || !owed.is_empty()) {
+                self.outgoing.push((seat, PeerMessage::Owed { serial: self.stocks, spans: abridge(owed) }, Vec::new()));
+            }
             let shared = peer.stock.as_ref().map(|it| (it.base, self.base.shared_with(it.base)));
-            self.outgoing.push((seat, PeerMessage::Stock(Stock { shared, ..stock.clone() }), owed.clone()));
+            self.outgoing.push((seat, PeerMessage::Stock(Stock { shared, ..stock.clone() }), Vec::new()));
         }
     }
 
@@ -391,6 +402,10 @@ impl Peer {
 impl Stock {
     fn spans(&self) -> Spans {
         spans(&self.held)
+    }
+
+    fn has_files_through(&self, position: u64) -> bool {
+        [&self.held, &self.unreadable, &self.untied].iter().any(|it| it.first().is_some_and(|span| span.0 <= position))
     }
 }
 

@@ -46,10 +46,14 @@ type Outcome = Result<(), Violation>;
 
 const A_WHILE: Duration = Duration::from_secs(3);
 
-/// The parity of so small a file is a whole copy, and would mend any damage before a story could begin. `parity` has those
-/// that need it.
 fn settings() -> Settings {
-    Settings { segment_bytes: 2000, window_messages: 1000, parity: false, ..Settings::default() }
+    Settings { segment_bytes: 2000, window_messages: 1000, ..Settings::default() }
+}
+
+/// For a story about damage or a full disk. The parity of so small a file is a whole copy, and would mend the one and make
+/// room on the other before the story could begin.
+fn without_parity() -> Settings {
+    Settings { parity: false, ..settings() }
 }
 
 /// A stream with some history, all of it saved and read.

@@ -38,11 +38,9 @@ fn a_backup_has_every_stream_and_one_restore_brings_back_all() {
 
 #[test]
 fn a_backup_of_the_site_that_has_nothing_of_main_fails_its_check() {
-    let mut mesh = init();
-    super::isolation::give_own_volumes(&mesh, "sender");
-    mesh.start_all();
-    STREAMS.into_iter().for_each(|(name, from, _)| drop(save(&mesh, from, name, 1)));
+    let mut mesh = running();
     mesh.kill("sender");
+    super::isolation::give_own_volumes(&mesh, "sender");
     fs::remove_dir_all(mesh.path("sender/data")).and_then(|()| fs::create_dir(mesh.path("sender/data"))).unwrap();
     mesh.fail("backup --config sender/config.toml all", "", "no stream yet");
     mesh.fail("backup --verify all", "", "cannot read manifest.json");

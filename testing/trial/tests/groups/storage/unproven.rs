@@ -52,7 +52,7 @@ fn copy(disk: &SimDisk, suffix: &str) -> Files {
 
 /// The receiver has no limit. Gives the files that the follower has had meanwhile.
 fn prune_senders_past(world: &mut World, kept: Span) -> Files {
-    write_much(world, 4);
+    (0..4).for_each(|_| write_megabyte(world));
     world.run_for(2 * SECOND).unwrap();
     let had = copy(&world.senders.hosts[2].disk, ".log");
     world.settings.keep_bytes = Some(1 << 20);

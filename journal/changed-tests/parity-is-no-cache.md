@@ -1,0 +1,8 @@
+# Tests that changed with the rules for parity and room
+
+| test | change | reason |
+|---|---|---|
+| `parity_outlasts_a_cut_and_goes_with_its_segment` in `log/tests/parity.rs` | Its end demanded that a start removes parity whose file is missing. `the_parity_of_a_file_that_is_away...` now demands that it stays until pruning has passed it, and goes then | The old demand was [the bug](../bugs/parity-does-not-follow-its-file.md) |
+| `more_damage_than_that_costs_only_its_own_records...`, there too | It spoils blocks 4, 20 and 40, in place of 3, 20 and 40. Its checks are the same | It needs three blocks of one column. That file now has two columns, and the old three were all mended |
+| `rot_in_the_open_file_is_found_long_before...` in `store/scrubber.rs` | It sets the new timer in place of the count of slices | The open file has its own timer |
+| `what_mains_ring_has_taken_is_not_kept_free_as_well` in `folders/room.rs` | It has a new name, and makes the same demand of both folders | The anchor has a floor too |
