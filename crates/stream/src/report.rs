@@ -82,7 +82,7 @@ pub struct Report {
     pub refilled_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setback {
     pub reason: String,
     /// The last that the reader's store may count as done, if that is the trouble.

@@ -38,16 +38,17 @@ impl Log {
         }
     }
 
-    /// Gives up the parity of a segment that stays, if the device gives all of that without it. Says whether it did.
+    /// Gives up the parity of a segment that stays, if the device gives as much of that without it. Says whether it did.
     pub(crate) fn release_parity(&self, segment: &Segment) -> bool {
         let read = self.disk().open_uncached(&segment.sealed_name()).and_then(|file| lacked_in(file, segment));
         let Ok(lacked) = read else { return false };
-        let is_needless = self.index().is_held_elsewhere(segment.id, &lacked);
+        let is_replaced = self.index().is_held_elsewhere(segment.id, &lacked);
+        // A backfill may need the room. A read error may pass, and the parity could then mend the rest.
+        let is_beyond_it = |it: &Segment| it.unreadable.is_empty() && lacked.without(&it.damaged).is_empty();
+        let is_needless =
+            is_replaced || self.read_through(segment).is_ok() && self.index().get(segment.id).is_some_and(is_beyond_it);
         if is_needless {
             self.remove_parity(segment);
-        } else {
-            // That notes the flaw or the damage.
-            self.read_through(segment).ok();
         }
         is_needless
     }

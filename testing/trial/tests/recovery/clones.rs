@@ -150,7 +150,7 @@ fn a_conflict_is_told_as_soon_as_the_other_message_is_saved() -> Outcome {
 
 #[test]
 fn a_plain_resend_is_compared_across_a_hole() -> Outcome {
-    let world = &mut world()?;
+    let world = &mut world_with(without_parity())?;
     world.followers.clear();
     world.twins.guests.push("p");
     for (seq, word) in (1..).zip(["first", "second", "third", "fourth"]) {
@@ -175,7 +175,7 @@ fn forget_checksums(world: &mut World) -> Outcome {
 
 /// Message 2 has rotted, and message 1 is several steps of a lookup further back.
 fn world_with_a_hole_far_from_the_message_before() -> Result<World, Violation> {
-    let mut world = world_with(Settings { segment_bytes: 1 << 20, window_messages: 2000, ..settings() })?;
+    let mut world = world_with(Settings { segment_bytes: 1 << 20, window_messages: 2000, ..without_parity() })?;
     world.followers.clear();
     world.twins.guests.extend(["p", "filler"]);
     assert_eq!(resend(&mut world, 1, &["first"]), None);

@@ -27,7 +27,7 @@ fn a_full_disk_is_refused_until_there_is_room() -> Outcome {
 fn a_receiver_starts_on_a_full_disk() -> Outcome {
     let mut filled_between = 0;
     for room in (0..=120).step_by(10) {
-        let world = &mut world()?;
+        let world = &mut world_with(without_parity())?;
         world.followers.clear();
         let disk = world.receiver.disk.clone();
         let size = |name| disk.open(name).unwrap().size().unwrap();
@@ -104,7 +104,7 @@ fn rot_at_both_ends_stops_the_stream_only_where_it_took_both_copies() -> Outcome
 
 #[test]
 fn damage_at_both_ends_is_named_to_readers() -> Outcome {
-    let world = &mut world()?;
+    let world = &mut world_with(without_parity())?;
     let disks = [world.sites[0].host.disk.clone(), world.receiver.disk.clone()];
     let [sender_disk, receiver_disk] = disks.map(|disk| damaged_copy(world, &disk, 1));
     restart_sender_on(world, sender_disk);

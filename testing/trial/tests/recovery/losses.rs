@@ -6,7 +6,7 @@ use super::*;
 
 /// The receiver keeps everything, and the sender next to nothing.
 pub fn world_with_one_copy() -> Result<World, Violation> {
-    let mut world = world()?;
+    let mut world = world_with(without_parity())?;
     world.settings.keep_bytes = Some(0);
     world.start_sender(0).unwrap();
     world.settings.keep_bytes = None;
@@ -29,7 +29,7 @@ fn is_unreadable(world: &mut World, position: u64) -> bool {
 #[test]
 fn a_dead_sector_holds_up_neither_the_backfill_nor_pruning_and_its_file_is_kept() -> Outcome {
     for is_given_up in [false, true] {
-        let world = &mut world()?;
+        let world = &mut world_with(without_parity())?;
         let disk = world.sites[0].host.disk.clone();
         let files = || Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")));
         let first = files().remove(0);
@@ -155,7 +155,7 @@ fn a_loss_is_no_longer_named_once_the_sender_has_got_it_back() -> Outcome {
 #[test]
 fn read_errors_that_pass_are_no_loss() -> Outcome {
     for (end, are_files_away) in [(0, false), (0, true), (1, false), (1, true)] {
-        let world = &mut if end == 0 { world()? } else { world_with_one_copy()? };
+        let world = &mut if end == 0 { world_with(without_parity())? } else { world_with_one_copy()? };
         let disk = [&world.sites[0].host.disk, &world.receiver.disk][end].clone();
         if end == 0 {
             world.receiver.replace_disk(SimDisk::default());
@@ -190,7 +190,7 @@ fn read_errors_that_pass_are_no_loss() -> Outcome {
 /// Statuses pass, and say that the receiver wants nothing.
 #[test]
 fn a_sender_keeps_what_it_has_found_intact_until_the_receiver_has_heard() -> Outcome {
-    let world = &mut world()?;
+    let world = &mut world_with(without_parity())?;
     world.receiver.replace_disk(SimDisk::default());
     world.settings.keep_bytes = Some(0);
     world.start_sender(0).unwrap();
@@ -220,7 +220,7 @@ fn an_empty_sender_is_not_backfilled_with_what_it_had_pruned() -> Outcome {
 
 #[test]
 fn a_bad_sector_under_the_page_cache_is_found_and_backfilled_at_either_end() -> Outcome {
-    let world = &mut world()?;
+    let world = &mut world_with(without_parity())?;
     for (end, disk) in [world.sites[0].host.disk.clone(), world.receiver.disk.clone()].into_iter().enumerate() {
         // The page cache keeps the newest.
         disk.spoil_sector(disk.list().unwrap().iter().rfind(|name| name.ends_with(".log")).unwrap(), 100);
@@ -235,7 +235,7 @@ fn a_bad_sector_under_the_page_cache_is_found_and_backfilled_at_either_end() -> 
 /// The scrubber may take days to come back to it.
 #[test]
 fn damage_is_still_known_after_a_restart() -> Outcome {
-    let world = &mut world()?;
+    let world = &mut world_with(without_parity())?;
     offer(world, 20_000)?;
     drain(world)?;
     world.sites[0].host.kill();

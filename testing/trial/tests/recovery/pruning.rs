@@ -392,7 +392,8 @@ fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outc
 
 /// A named reader has let the disk of that end fill.
 fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
-    let mut world = World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    let mut world =
+        World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..without_parity() }, 3);
     world.followers.clear();
     world.run_until("two copies", |world| world.is_healthy())?;
     // Pruning is to free more than the five pages of an anchor's note, as on any real disk.
@@ -436,7 +437,8 @@ fn a_full_disk_is_cured_by_a_confirmation_whichever_ends_restart() -> Outcome {
 
 /// And how far the stream went, none of which is confirmed.
 fn world_with_too_small_a_new_disk() -> Result<(World, u64), Violation> {
-    let settings = Settings { readers: vec!["reader".into()], keep_bytes: Some(0), window_messages: 200, ..settings() };
+    let settings =
+        Settings { readers: vec!["reader".into()], keep_bytes: Some(0), window_messages: 200, ..without_parity() };
     let mut world = World::new(1, settings, 3);
     world.followers.clear();
     offer(&mut world, 1000)?;
@@ -533,7 +535,7 @@ fn fail_a_commit_beside_a_backfill(world: &mut World, last_bytes: usize) -> Resu
 /// What that commit has left on the disk turns up at the receiver's next start.
 #[test]
 fn a_commit_that_has_failed_is_written_before_another_sender_gets_its_positions() -> Outcome {
-    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..without_parity() }, 3);
     let backup = fail_a_commit_beside_a_backfill(world, 5000)?;
     restart_sender_on(world, backup);
     world.twins.guests.push("late");
@@ -560,7 +562,7 @@ fn so_it_does_for_one_of_many_segments() -> Outcome {
 }
 
 fn begin_a_session_after_a_failed_commit(bytes: usize) -> Outcome {
-    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..without_parity() }, 3);
     fail_a_commit_beside_a_backfill(world, bytes)?;
     let sessions = receiver(world).report().sessions;
     world.forward.weather.loss = 1.0;
@@ -702,7 +704,7 @@ enum Anchor {
 /// Both ends restart. The receiver is full and lacks saved messages, which the sender's checkpoint is too early to show.
 /// It must serve no reader until it has got past those. Gives its report, and whether it is still short of them.
 fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<(Report, bool), Violation> {
-    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..without_parity() }, 3);
     world.followers.clear();
     offer(world, 200).and_then(|()| world.run_for(A_WHILE))?;
     let (old, old_anchor) = (world.receiver.disk.snapshot(), world.receiver.anchor.snapshot());

@@ -69,7 +69,7 @@ fn is_front(parcel: &Parcel) -> bool {
 }
 
 fn quiet_world() -> Result<World, Violation> {
-    let mut world = world()?;
+    let mut world = world_with(without_parity())?;
     world.followers.clear();
     world.twins.guests = vec!["last"];
     Ok(world)

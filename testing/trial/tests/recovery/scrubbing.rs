@@ -218,7 +218,7 @@ fn rot_is_mended_under_load_long_before_it_is_pruned() -> Outcome {
 /// One start reads the oldest 256 MiB and some 20 MB more.
 #[test]
 fn rot_at_the_end_of_a_long_log_is_found_although_the_end_keeps_restarting() -> Outcome {
-    let world = &mut World::new(1, Settings { segment_bytes: 4 << 20, ..settings() }, 0);
+    let world = &mut World::new(1, Settings { segment_bytes: 4 << 20, ..without_parity() }, 0);
     (world.followers, world.twins.guests) = (Vec::new(), vec!["last"]);
     world.run_until("service", |world| world.is_healthy())?;
     for first_seq in (1..8900).step_by(100) {
