@@ -16,7 +16,7 @@ The backup reads and writes each byte.
 
 ## Test
 
-`a_backup_is_written_byte_by_byte...` in `plain/backups.rs`.
+`test_a_backup_writes_each_byte...` in `tests/test_syncs.py`.
 
 ## Cost
 

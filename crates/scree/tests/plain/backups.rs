@@ -145,7 +145,7 @@ fn a_backup_is_checked_on_the_device_and_not_in_the_cache() {
     let script = r#""$0" backup --verify "$1" > /dev/null && sed -n 's/^read_bytes: //p' /proc/$$/io"#;
     let mut shell = std::process::Command::new("sh");
     let output = shell.args(["-c", script, env!("CARGO_BIN_EXE_scree")]).arg(&backup).output().unwrap();
-    let read_bytes: u64 = String::from_utf8(output.stdout).unwrap().trim().parse().unwrap();
+    let read_bytes: u64 = String::from_utf8(output.stdout).unwrap().trim().parse().expect("it passes");
     // A file system in memory or in layers has no device of its own.
     let has_device = rustix::fs::major(std::os::unix::fs::MetadataExt::dev(&backup.metadata().unwrap())) > 0;
     assert!(read_bytes > 3_000_000 || !has_device, "{read_bytes}");

@@ -18,7 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// That sender had no receipt for its four messages, and wrote `dead` more that never arrived. A standby has called the
 /// four saved and added three, and both ends have lost the first `lost`.
 fn world_with_a_loss_that_a_dead_sender_can_mend(dead: u64, lost: u64) -> Result<(World, Site), Violation> {
-    let mut world = World::new(1, settings(), 0);
+    let mut world = World::new(1, without_parity(), 0);
     world.followers.clear();
     world.twins.guests = vec!["p"];
     let submit = |world: &mut World, word: &str, seq: u64| {

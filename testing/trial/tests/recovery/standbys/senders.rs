@@ -442,7 +442,7 @@ fn a_sender_that_a_copy_of_its_anchor_has_fenced_in_a_backfill_ends_that_after_a
 #[test]
 fn a_fenced_sender_that_is_overruled_mends_damage_in_the_receivers_copy() -> Outcome {
     for restarts in [false, true] {
-        let world = &mut world()?;
+        let world = &mut world_with(without_parity())?;
         save_in_bulk(world)?;
         world.run_for(PATIENCE / 2)?;
         let disk = &world.receiver.disk;
