@@ -252,6 +252,11 @@ impl Cursor {
                 Some(span) if span.last < self.position => intact_until = scanner.offset(),
                 _ => {
                     self.was_scan_blind = scanner.blind_until() > intact_until;
+                    // Rot in a marker after the last record costs no record, but uses up some of the parity.
+                    let is_last = entry.as_ref().is_some_and(|it| it.record.span.last == segment.last);
+                    if is_last && segment.has_parity && !self.uses_cache {
+                        scanner.next(segment.bytes)?;
+                    }
                     return Ok(entry);
                 }
             }

@@ -109,6 +109,17 @@ proptest! {
 }
 
 #[test]
+fn so_is_rot_in_the_marker_that_follows_the_last_record() {
+    let mut rig = Rig::with_parity(1);
+    let name = rig.names(".log").remove(0);
+    let whole = rig.content(&name);
+    rig.rot(&name, whole.len() as u64 - 1, 1);
+    assert_eq!(rig.unreadable(), []);
+    rig.step(1);
+    assert!(rig.content(&name) == whole);
+}
+
+#[test]
 fn parity_takes_a_thirtieth_and_mends_a_run_as_long_as_itself() {
     let rig = Rig::with_parity(300);
     let (name, parity_bytes) = (rig.names(".log").remove(0), rig.content(&rig.names(".parity")[0]).len() as u64);
