@@ -31,9 +31,13 @@ def test_the_receiver_is_not_well_while_it_lacks_what_was_accepted_long_ago(mesh
     assert run_scree("status", "--at", mesh.receiver_admin).returncode != 0
 
 
+# The front of a `struct statfs`: it has one block, and none is free.
+FULL_DISK = "00" * 16 + "01" + "00" * 23
+
+
 @pytest.mark.parametrize(
     ("injection", "reason"),
-    [("fsync,fdatasync:error=EIO", "storage_failed"), (f"statfs:poke_exit=@arg2={'00' * 40}", "disk_full")],
+    [("fsync,fdatasync:error=EIO", "storage_failed"), (f"statfs:poke_exit=@arg2={FULL_DISK}", "disk_full")],
 )
 def test_an_idle_follower_with_a_dead_disk_is_no_spare(
     stack: ExitStack, folder: Path, injection: str, reason: str

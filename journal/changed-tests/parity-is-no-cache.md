@@ -8,3 +8,4 @@
 | `what_mains_ring_has_taken_is_not_kept_free_as_well` in `folders/room.rs` | It has a new name, and makes the same demand of both folders | The anchor has a floor too |
 | The stories in `trial/tests/recovery` | They run with parity, as the default has it. 24 that wait for damage or a full disk, and those that share their worlds, keep the settings that they had | With parity each of those failed before its story began. One more, `mended_damage_does_not_fill_the_disk_for_good`, showed a true stall: parity that could mend nothing kept the room that the backfill needed. That is mended, and it runs with parity |
 | The check that no removal destroys a last copy | What parity gives back counts as a copy, and the removal of parity is watched | It did not know of parity |
+| `test_an_idle_follower_with_a_dead_disk_is_no_spare` | Its full disk reports a size of one block, and not of 0. Its checks are the same | A volume without a size is no longer taken for full |
