@@ -4,10 +4,12 @@ pub mod data;
 pub mod flush;
 mod mounts;
 pub mod rehearsal;
+mod rings;
 pub mod room;
 pub mod shown_stop;
 pub mod streams;
 pub mod upgrade;
+mod yielding;
 
 use std::sync::Arc;
 
