@@ -52,7 +52,7 @@ def test_a_playbook_succeeds_only_if_its_nodes_run_and_starts_none_that_was_stop
     assert done.returncode != 0 and "does not stay up" in done.stdout
 
 
-def test_a_stream_is_added_to_a_group_that_has_grown(desk):  # noqa: F811
+def test_a_stream_is_added_to_a_group_that_has_grown_after_a_run_that_stopped(desk):  # noqa: F811
     site = Deployment(desk)
     [first] = site.senders
     site.sign_by_playbook()
@@ -78,6 +78,9 @@ def test_a_stream_is_added_to_a_group_that_has_grown(desk):  # noqa: F811
     site.await_well()
 
     desk.must("scree stream add history --from sender --dir mesh")
+    # As if a run had stopped after copying the beginning, and that machine had restarted.
+    desk.must(f"cp -r mesh/receiver/data/stream-history {site.receiver.root}/var/lib/scree/receiver")
+    site.receiver.must("chown -R scree /var/lib/scree/receiver; systemctl restart scree-endpoint@receiver")
     desk.must_play("add-stream", "-e stream=history")
     assert site.send("after", f"{OPERATOR} --stream history").returncode == 0
     assert site.read("--stream history") == ["after"]

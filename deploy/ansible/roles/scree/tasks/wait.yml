@@ -27,6 +27,7 @@
     scree_status.json.health | default('') == 'ok'
     or scree_unfinished is defined and scree_status.json.findings is defined
     and not scree_status.json.findings | rejectattr('reason', 'eq', 'streams_differ')
+    | rejectattr('words', 'match', '.* leaves out streams that this site has had: ' ~ scree_unfinished ~ '[.] ')
     | rejectattr('words', 'match', 'In the stream ' ~ scree_unfinished ~ ':') | list
   retries: "{{ scree_status_retries }}"
   delay: 2
