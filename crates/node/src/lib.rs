@@ -25,6 +25,7 @@ pub mod layout;
 pub mod margin;
 pub mod membership;
 pub mod next_key;
+pub mod original;
 pub mod output;
 pub mod pem_file;
 pub mod process;

@@ -92,6 +92,7 @@ impl Publisher {
             succeed(&node.standing, node.gossip.log(), &next_log)?;
             node.gossip.publish(next_log);
             node.follow_log();
+            node.vouch();
             anyhow::Ok(())
         })??;
         self.begin()?;

@@ -9,16 +9,18 @@ use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use scree_base::{Instant, NodeId, SecretKey};
-use scree_mesh::fleet::Gossip;
+use scree_mesh::fleet::{Gossip, Withdrawal};
 use scree_net::{Clock, Identity};
 
 use crate::courier::Courier;
 use crate::expiry::{DAY_S, Expiry};
 use crate::key_file::NodeKey;
-use crate::{Config, Standing, charter_file, input, issue_notes, key_file, key_notes, next_key, process, published};
+use crate::{
+    Config, Standing, charter_file, input, issue_notes, key_file, key_notes, next_key, original, process, published,
+};
 
 /// A charter that is due for renewal earns one line in the log a day.
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);
@@ -29,6 +31,8 @@ const NAMES_LOGGED_MAX: usize = 8;
 const RELAY_NICENESS: i32 = 10;
 const REFUSES_LOG: &str = "refuses the membership log that the mesh has";
 const CANNOT_APPLY: &str = "cannot take up a published change";
+const LACKS_CHARTER: &str = "lacks a later charter";
+const IS_COPY: &str = "runs on a copy of its folders, as after a restore";
 
 /// The context of a failure that has not kept the node from taking up its identity.
 #[derive(Debug)]
@@ -73,7 +77,8 @@ impl Unstarted {
         apply: impl FnMut(&Config, Identity) -> Result<()> + Send + 'static,
     ) -> Result<Handle> {
         let (standing, Unstarted { handle, called, courier }) = (config.standing()?, self);
-        let gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
+        let mut gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
+        gossip.set_restored(original::is_copy(config, &standing.charter));
         process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
         let mut reloader = Reloader {
             is_stored: false,
@@ -130,13 +135,22 @@ impl Complaints {
 }
 
 type Request = Box<dyn FnOnce(&mut Reloader) + Send>;
+type IsVouchedFor = Box<dyn Fn() -> bool + Send>;
 type Apply = Box<dyn FnMut(&Config, Identity) -> Result<()> + Send>;
 
 impl Handle {
     /// Why the node does not run under the newest change that it has heard of, if so. It does not block.
     pub fn obstacle(&self) -> Option<String> {
-        let complaints = self.complaints.lock();
-        [REFUSES_LOG, CANNOT_APPLY].into_iter().find_map(|what| Some(format!("{what}: {}", complaints.get(what)?.1)))
+        [REFUSES_LOG, CANNOT_APPLY, LACKS_CHARTER].into_iter().find_map(|what| self.complaint(what))
+    }
+
+    /// Why an endpoint that has been restored still waits, if so. It does not block.
+    pub fn doubt(&self) -> Option<String> {
+        self.complaint(IS_COPY)
+    }
+
+    fn complaint(&self, what: &str) -> Option<String> {
+        Some(format!("{what}: {}", self.complaints.lock().get(what)?.1))
     }
 
     /// See [`Gossip::is_unreachable`]. It does not block.
@@ -149,9 +163,14 @@ impl Handle {
         self.reach.is_unanswered.load(Relaxed)
     }
 
-    /// Has `then` called once the node has taken up what [its neighbours know](Gossip::is_informed).
-    pub fn when_informed(&self, then: impl FnOnce() + Send + 'static) -> Result<()> {
-        self.call(|reloader| reloader.on_informed = Some(Box::new(then)))
+    /// Has `then` called once the node has taken up what [its neighbours know](Gossip::is_informed). One that has
+    /// been restored waits for them all, unless it `is_vouched_for` by its group, or by the operator.
+    pub fn when_informed(
+        &self,
+        is_vouched_for: impl Fn() -> bool + Send + 'static,
+        then: impl FnOnce() + Send + 'static,
+    ) -> Result<()> {
+        self.call(|reloader| reloader.on_informed = Some((Box::new(is_vouched_for), Box::new(then))))
     }
 
     /// Blocks until it is done.
@@ -176,7 +195,7 @@ pub(crate) struct Reloader {
     /// As of the last SIGHUP. A published change reads no file that the operator may be editing.
     config: Config,
     apply: Apply,
-    on_informed: Option<Box<dyn FnOnce() + Send>>,
+    on_informed: Option<(IsVouchedFor, Box<dyn FnOnce() + Send>)>,
     /// In all places, and in any.
     is_stored: bool,
     has_copy: bool,
@@ -200,7 +219,6 @@ impl Reloader {
             self.follow_log();
             self.gossip.handle_timeout(now);
             called.try_iter().for_each(|call| call(&mut self));
-            self.tell_if_informed();
             if process::take_hangup() {
                 warn_at = now;
                 if let Err(error) = self.reload() {
@@ -216,6 +234,7 @@ impl Reloader {
                 self.is_stored = self.is_stored && published::is_stored(&self.started_with, &self.standing.charter);
                 self.settle();
             }
+            self.tell_if_informed();
             courier.transmit(now, &mut self.gossip, &self.addresses);
             let timers = [self.gossip.poll_timeout(), self.needs_retries().then_some(retry_at)];
             courier.wait(timers.into_iter().flatten().fold(warn_at, Instant::min) - clock.now());
@@ -229,14 +248,45 @@ impl Reloader {
     }
 
     fn tell_if_informed(&mut self) {
+        if self.on_informed.as_ref().is_some_and(|(is_vouched_for, _)| is_vouched_for()) {
+            self.gossip.set_restored(false);
+        }
+        self.complain(IS_COPY, self.check_unawaited());
+        let is_current = self.complain(LACKS_CHARTER, self.check_no_withdrawal());
         let is_informed = self.on_informed.is_some() && self.gossip.is_informed() && !self.has_refused_a_retirement();
-        let Some(then) = self.on_informed.take_if(|_| is_informed) else { return };
+        let Some((_, then)) = self.on_informed.take_if(|_| is_informed && is_current) else { return };
         let awaited = self.gossip.awaited_neighbours();
         if !awaited.is_empty() {
             let (count, first) = (awaited.len(), awaited.iter().take(NAMES_LOGGED_MAX).join(" "));
             tracing::info!(count, first, "goes on without the membership log of some neighbours, and keeps asking");
         }
+        original::note(&self.started_with, &self.standing.charter);
         then();
+    }
+
+    /// Takes the operator's word that the endpoint has the newest change.
+    pub fn vouch(&mut self) {
+        self.gossip.set_restored(false);
+    }
+
+    fn check_unawaited(&self) -> Result<()> {
+        ensure!(
+            !self.gossip.waits_as_restored(),
+            "it may have missed the withdrawal of a key, so it carries nothing until it has heard from {}. To go on \
+             without them, give it the offline CA's newest charter with `scree install --charter` and reload it, or \
+             publish at its address",
+            self.gossip.awaited_neighbours().iter().take(NAMES_LOGGED_MAX).join(", ")
+        );
+        Ok(())
+    }
+
+    fn check_no_withdrawal(&self) -> Result<()> {
+        let Some(Withdrawal { member, serial, witness }) = self.gossip.withdrawal() else { return Ok(()) };
+        let meanwhile = if self.on_informed.is_some() { ". Until then it carries nothing" } else { "" };
+        bail!(
+            "{witness} has been given charter {serial}, which withdraws a key of the {member}. Give this endpoint its \
+             newest charter with `scree install --charter` and reload it, or publish at its address{meanwhile}"
+        )
     }
 
     /// A fork cannot be taken, but the root has signed it all the same. What it has withdrawn may be a thief's.
@@ -326,6 +376,10 @@ impl Reloader {
         let loaded = self.config.reload();
         let read = self.read_identity();
         let applied = self.apply_charter();
+        // `scree install` has removed the sign, but only now is its charter in force.
+        if read.is_ok() && !original::is_copy(&self.started_with, &self.standing.charter) {
+            self.vouch();
+        }
         self.is_applied.then(|| self.complain(CANNOT_APPLY, Ok(())));
         self.settle();
         loaded.context("kept its config").and(read).and(applied)?;

@@ -19,13 +19,16 @@ use x509_parser::prelude::{GeneralName, X509Certificate};
 
 use super::forms;
 
+/// Of issuers above an authority. It ends the search among those that have signed each other.
+const LINE_MAX: usize = 6;
+
 pub struct Policy {
     /// Of the endpoint's own certificate and of the clients' authorities.
     pub expiries: Vec<Expiry>,
     pub(super) acceptor: TlsAcceptor,
     authorities: Vec<CertificateDer<'static>>,
-    /// For those of them that are not revoked, if any.
-    verifier: Option<Arc<dyn ClientCertVerifier>>,
+    /// Those of them that are not revoked, each with its last second. The verifier heeds no anchor's dates.
+    anchors: Vec<(CertificateDer<'static>, u64)>,
     /// Serial numbers, and SHA-256 fingerprints for where two authorities have given out the same number.
     revoked: Vec<String>,
 }
@@ -61,7 +64,7 @@ impl Policy {
 
         config.revoked.iter().try_for_each(|serial| plain_serial(serial).map(drop))?;
         let acceptor = Arc::new(server).into();
-        let mut policy = Policy { expiries, acceptor, authorities, verifier: None, revoked: Vec::new() };
+        let mut policy = Policy { expiries, acceptor, authorities, anchors: Vec::new(), revoked: Vec::new() };
         policy.revoke(config);
         Ok(policy)
     }
@@ -94,7 +97,16 @@ impl Policy {
     /// Adds those entries of the config's list that are well formed.
     pub(super) fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
-        self.verifier = verifier_for(self.authorities.iter().filter(|it| !self.is_under_revoked(it))).ok();
+        let unrevoked = self.authorities.iter().filter(|it| !self.is_under_revoked(it));
+        self.anchors = unrevoked.map(|it| (it.clone(), self.last_second(it, LINE_MAX))).collect();
+    }
+
+    /// An authority expires with its issuer, which `client_ca` may list both as it was and as it has been renewed.
+    fn last_second(&self, authority: &CertificateDer<'static>, depth: usize) -> u64 {
+        let Ok(own) = parse(authority) else { return 0 };
+        let is_issuer = |der: &&CertificateDer| parse(der).is_ok_and(|it| it.subject() == own.issuer());
+        let issuers = self.authorities.iter().filter(|_| depth > 0 && own.issuer() != own.subject()).filter(is_issuer);
+        issuers.map(|it| self.last_second(it, depth - 1)).max().unwrap_or(u64::MAX).min(expiry(&own).unix_s)
     }
 
     /// `client_ca` may list an intermediate authority beside its root.
@@ -110,7 +122,8 @@ impl Policy {
     /// Judges by the time that the credential was shown, so that no clock ever ends a connection.
     pub(super) fn check(&self, Credential { chain, shown_at, .. }: &Credential) -> Result<()> {
         chain.iter().try_for_each(|certificate| self.check_unrevoked(certificate))?;
-        let verifier = self.verifier.as_ref().context("its authority is revoked")?;
+        let anchors = self.anchors.iter().filter(|(_, last_s)| shown_at.as_secs() <= *last_s).map(|(it, _)| it);
+        let verifier = verifier_for(anchors).ok().context("its authority is revoked, or has expired")?;
         verifier.verify_client_cert(&chain[0], &chain[1..], *shown_at)?;
         Ok(())
     }

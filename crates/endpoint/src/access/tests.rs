@@ -44,6 +44,31 @@ fn a_client_is_refused_once_any_certificate_of_its_chain_is_revoked() {
 }
 
 #[test]
+fn an_authority_that_has_expired_admits_nobody_new_whatever_client_ca_lists() {
+    let params = |name: &str, last_year| {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = if name == "client" { IsCa::NoCa } else { IsCa::Ca(BasicConstraints::Unconstrained) };
+        params.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        params
+    };
+    let (_dir, config, _) = chain();
+    let [root_key, branch_key, client_key] = [(); 3].map(|()| KeyPair::generate().unwrap());
+    let [old_root, root] = [2000, 4000].map(|it| CertifiedIssuer::self_signed(params("root", it), &root_key).unwrap());
+    let [old_branch, branch] =
+        [2000, 4000].map(|it| CertifiedIssuer::signed_by(params("branch", it), &branch_key, &root).unwrap());
+    let client = params("client", 4000).signed_by(&client_key, &branch).unwrap();
+    let admits = |listed: &[&CertifiedIssuer<&KeyPair>], shown: &CertifiedIssuer<&KeyPair>| {
+        std::fs::write(&config.client_ca, String::from_iter(listed.iter().map(|it| it.pem()))).unwrap();
+        let credential = Credential::new(&[client.der().clone(), shown.der().clone()]).unwrap();
+        Policy::load(&config).unwrap().check(&credential).is_ok()
+    };
+    assert!(!admits(&[&root, &old_branch], &old_branch) && !admits(&[&old_branch], &old_branch));
+    assert!(!admits(&[&old_root, &branch], &branch) && !admits(&[&old_root], &branch));
+    assert!(admits(&[&old_root, &root, &old_branch, &branch], &old_branch) && admits(&[&root], &branch));
+}
+
+#[test]
 fn a_fingerprint_revokes_a_certificate_in_both_forms_of_its_signature() {
     for algorithm in [&rcgen::PKCS_ECDSA_P256_SHA256, &rcgen::PKCS_ECDSA_P384_SHA384] {
         let (_dir, config, chain) = chain_of(algorithm);

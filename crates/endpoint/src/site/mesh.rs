@@ -40,7 +40,9 @@ pub fn release_once_informed(
     mesh_endpoint: Handle<MeshEndpoint>,
     peers: Option<Arc<Peers>>,
 ) -> Result<()> {
-    reloader.when_informed(move || {
+    let group = peers.clone();
+    let is_group_informed = move || group.as_ref().is_some_and(|peers| peers.vetting().is_group_informed);
+    reloader.when_informed(is_group_informed, move || {
         peers.iter().for_each(|peers| peers.vetting().is_informed = true);
         mesh_endpoint.release(|_| true);
     })

@@ -19,6 +19,8 @@ impl<R: Role> Watch<R> {
         let words = |obstacle| format!("Withdrawn keys may still count here, because this endpoint {obstacle}.");
         let behind = self.reloader.obstacle().map(words).or_else(|| self.wait_for_charter());
         let behind = behind.map(|words| critical("membership_behind", words));
+        let doubt =
+            self.reloader.doubt().map(|why| critical("membership_unconfirmed", format!("This endpoint {why}.")));
         let members = self.papers.charter().members(self.node).count();
         let unlisted = self.kafka.as_ref().and_then(|kafka| kafka.check_members(members).err()).map(|error| {
             warning(
@@ -28,6 +30,7 @@ impl<R: Role> Watch<R> {
         });
         behind
             .into_iter()
+            .chain(doubt)
             .chain(others)
             .chain(self.unreachable())
             .chain(unanswered(unanswered_since))

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use scree_base::Instant;
 
 use super::message::Reader;
-use super::tuning::{BATCH_BYTES, CALLERS_MAX, MESSAGE_BYTES_MAX, PATIENCE};
+use super::tuning::{BATCH_BYTES, CALLERS_MAX, MESSAGE_BYTES_MAX, PATIENCE, SHOWN_BYTES_MAX};
 
 #[derive(Debug, Default)]
 pub(super) struct Callers {
@@ -25,7 +25,10 @@ pub(super) struct Caller {
     pub needs_udp: bool,
     /// From its `Hold` until that is answered.
     pub nonce: Option<u64>,
+    /// As far as it has come.
+    pub charter: Vec<u8>,
     source: IpAddr,
+    has_said_serials: bool,
     has_asked_to_hold: bool,
     has_brought_news: bool,
     has_promise: bool,
@@ -44,7 +47,9 @@ impl Callers {
             deadline,
             needs_udp: false,
             nonce: None,
+            charter: Vec::new(),
             source,
+            has_said_serials: false,
             has_asked_to_hold: false,
             has_brought_news: false,
             has_promise: false,
@@ -86,6 +91,17 @@ impl Caller {
     pub fn note_hold(&mut self, nonce: u64) -> bool {
         self.nonce = Some(nonce);
         !std::mem::replace(&mut self.has_asked_to_hold, true)
+    }
+
+    /// Returns whether they are the first.
+    pub fn note_serials(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_said_serials, true)
+    }
+
+    /// Returns whether it may go on.
+    pub fn note_piece(&mut self, piece: &[u8]) -> bool {
+        self.charter.extend(piece);
+        !piece.is_empty() && self.charter.len() <= SHOWN_BYTES_MAX
     }
 
     /// Returns whether that is news.

@@ -14,7 +14,7 @@ pub(super) enum Awaited {
     /// The node has too many dials under way.
     Uncalled,
     Silent,
-    /// It says that it has more of the log, which only a call of its own can bring.
+    /// It says that it has more of the log or a later charter, which only a call of its own can bring.
     Ahead,
 }
 
@@ -22,16 +22,20 @@ pub(super) enum Awaited {
 #[derive(Debug)]
 pub(super) struct Inquiry {
     pub step_at: Instant,
+    /// The endpoint is known to have been restored. It then takes no silence for consent, and also leaves time for the
+    /// call of a neighbour that it has gained since.
+    pub is_strict: bool,
+    age: Duration,
     waited: BTreeMap<NodeId, Duration>,
 }
 
 impl Inquiry {
     pub fn new(now: Instant) -> Inquiry {
-        Inquiry { step_at: now + INQUIRY_STEP, waited: BTreeMap::new() }
+        Inquiry { step_at: now + INQUIRY_STEP, is_strict: false, age: Duration::ZERO, waited: BTreeMap::new() }
     }
 
     pub fn step(&mut self, now: Instant, awaited: &[(NodeId, Awaited)]) {
-        self.step_at = now + INQUIRY_STEP;
+        (self.step_at, self.age) = (now + INQUIRY_STEP, self.age + INQUIRY_STEP);
         for &(peer, _) in awaited.iter().filter(|(_, state)| *state != Awaited::Uncalled) {
             *self.waited.entry(peer).or_default() += INQUIRY_STEP;
         }
@@ -42,7 +46,14 @@ impl Inquiry {
         self.waited.clear();
     }
 
+    pub fn is_overdue(&self) -> bool {
+        self.is_strict && self.age >= SILENCE_WAIT
+    }
+
     pub fn is_over(&self, awaited: &[(NodeId, Awaited)]) -> bool {
+        if self.is_strict {
+            return self.is_overdue() && awaited.is_empty();
+        }
         awaited.iter().all(|(peer, state)| {
             let bound = if *state == Awaited::Ahead { LOG_WAIT } else { SILENCE_WAIT };
             self.waited.get(peer).is_some_and(|&waited| waited >= bound)

@@ -33,6 +33,13 @@ pub enum Message {
     Hold(u64),
     /// The signature of a [`Holding`](super::Holding). It leads the next `Has`.
     Holding([u8; 64]),
+    /// Leads the `Ask` of a call to or from an endpoint, and is answered in kind.
+    Serials(Serials),
+    /// Of the caller's own, which it has had [by hand](super::by_hand).
+    Charter {
+        piece: Vec<u8>,
+        is_last: bool,
+    },
 }
 
 /// What a node holds.
@@ -43,6 +50,17 @@ pub struct Summary {
     pub roll: RollId,
     /// A bit for each name of the roll call, the lowest first.
     pub replies: Vec<u8>,
+}
+
+/// What one side of a call with an endpoint says to the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Serials {
+    /// Nothing proves a caller's name, so it can only bring that neighbour a call.
+    pub speaker: NodeId,
+    /// It has no use for the other side's charter, unless that is later.
+    pub known: u64,
+    /// Of its own charter, if its log does not go so far. Otherwise 0.
+    pub offered: u64,
 }
 
 impl Message {

@@ -4,6 +4,7 @@
 //! calls that anybody can make. A caller only gives, and only to the address in its charter. A callee only says how far
 //! it has got.
 
+mod by_hand;
 mod call_back;
 mod callers;
 mod gossip;
@@ -16,8 +17,9 @@ mod roll_call;
 mod rota;
 pub mod tuning;
 
+pub use by_hand::Withdrawal;
 pub use gossip::{Action, Call, Gossip};
 pub use hold::Holding;
-pub use message::{MAGIC, Message, Summary};
+pub use message::{MAGIC, Message, Serials, Summary};
 pub use roll::Roll;
 pub use roll_call::{Heartbeat, Reply, Report, RollCall, RollId};

@@ -4,7 +4,7 @@ use scree_base::{Instant, PublicKeys, Signed};
 
 use super::Summary;
 use super::hold::{Held, Holding};
-use super::tuning::{ANSWER_TIME, CALL_GAP, DOUBLINGS_MAX, FREE_COPIES};
+use super::tuning::{ABSENT_DOUBLINGS_MAX, ANSWER_TIME, CALL_GAP, DOUBLINGS_MAX, FREE_COPIES};
 
 #[derive(Debug, Default)]
 pub(super) struct Neighbour {
@@ -19,6 +19,11 @@ pub(super) struct Neighbour {
     pub awaited_since: Option<Instant>,
     /// By its last answer.
     pub has: Option<Summary>,
+    /// The serial of a charter that it has had by hand, by that answer too.
+    pub offered: u64,
+    /// An endpoint whose last call had no answer, and which this node may have to tell of a change.
+    pub is_absent: bool,
+    pub charter_debt: Debt,
     pub log_debt: Debt,
     pub roll_debt: Debt,
     keys: Option<PublicKeys>,
@@ -65,7 +70,8 @@ impl Neighbour {
     }
 
     pub fn due_at(&self) -> Option<Instant> {
-        let gap = CALL_GAP * (1 << self.vain_calls.min(DOUBLINGS_MAX));
+        let doublings_max = if self.is_absent { ABSENT_DOUBLINGS_MAX } else { DOUBLINGS_MAX };
+        let gap = CALL_GAP * (1 << self.vain_calls.min(doublings_max));
         (self.tries > 0).then(|| self.called_at.map_or(Instant::START, |at| at + gap))
     }
 }

@@ -7,9 +7,9 @@ use std::time::Duration;
 use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_base::{NodeId, Position, Topology, encode};
+use scree_base::{Authority, Edition, NodeId, Position, SecretKey, Topology, encode};
 use scree_mesh::fleet::tuning::{CALLERS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, ROTA_GAP, SILENCE_WAIT};
-use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, Report, RollCall, Summary};
+use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, Report, RollCall, Summary, Withdrawal};
 use world::{Lie, World};
 
 const LIES: [Lie; 3] = [Lie::Silence, Lie::HasNothing, Lie::Trickle];
@@ -310,6 +310,65 @@ fn it_waits_a_round_trip_if_all_answer_and_a_bounded_time_for_a_change_that_neve
     world.corrupt.insert(R0, Lie::Ahead);
     world.restart_on_empty_disk(NodeId::RECEIVER);
     assert!(world.run_until(LOG_WAIT.as_secs() + 1, is_informed) >= LOG_WAIT);
+}
+
+#[test]
+fn a_restored_endpoint_waits_for_the_last_neighbour_however_long() {
+    for lie in [Lie::Silence, Lie::Ahead] {
+        let mut world = restored_receiver_among(Lie::HasNothing);
+        world.corrupt.insert(R0, lie);
+        world.restart_on_empty_disk(NodeId::RECEIVER);
+        world.nodes[NodeId::RECEIVER.index()].set_restored(true);
+        world.run(120);
+        assert!(!is_informed(&mut world) && world.nodes[NodeId::RECEIVER.index()].waits_as_restored());
+        world.corrupt.remove(&R0);
+        world.run_until(2 * LOG_WAIT.as_secs(), is_informed);
+        assert!(world.has_log(NodeId::RECEIVER));
+    }
+}
+
+#[test]
+fn and_for_the_call_of_one_that_it_has_gained_since() {
+    for outage_s in 10..20 {
+        let mut world = restored_receiver_among(Lie::HasNothing);
+        world.refusing = Some(NodeId::RECEIVER);
+        world.run(outage_s);
+        world.refusing = None;
+        world.restore_without(NodeId::RECEIVER, R0);
+        world.run_until(LOG_WAIT.as_secs(), is_informed);
+        assert!(world.has_log(NodeId::RECEIVER), "after {outage_s} s");
+    }
+}
+
+#[test]
+fn a_neighbour_shows_an_endpoint_a_charter_that_it_has_had_by_hand_and_a_later_fork_does_not_hide_that() {
+    // The hub's charter takes several messages.
+    let (mut topology, other) = (row(1, 400), NodeId::relay(1));
+    topology.links.extend(relays(400).skip(1).map(|relay| (R0, relay)).chain([(NodeId::RECEIVER, other)]));
+    for (replaced, is_withdrawn) in [(NodeId::SENDER, true), (other, false)] {
+        let mut world = World::new(topology.clone());
+        world.restart_with_charter(R0, 2, &[replaced]);
+        world.restart_with_serial(other, 3);
+        world.run(5);
+        world.restart_on_empty_disk(NodeId::RECEIVER);
+        world.run_until(2, is_informed);
+        let expected = is_withdrawn.then_some(Withdrawal { member: NodeId::SENDER, serial: 2, witness: R0 });
+        assert_eq!(world.nodes[NodeId::RECEIVER.index()].withdrawal(), expected);
+
+        let before = world.sent_bytes[&(R0, NodeId::RECEIVER)];
+        world.run(100);
+        assert!(world.sent_bytes[&(R0, NodeId::RECEIVER)] - before < 10_000, "it is shown only once");
+    }
+}
+
+#[test]
+fn a_charter_that_the_root_has_not_signed_shows_nothing() {
+    let (topology, stranger) = (row(1, 1), SecretKey::from_seed([7; 32]));
+    let forger = Authority::new(stranger.clone(), topology.clone(), |_| stranger.public()).unwrap();
+    let piece = encode(&forger.with_edition(Edition { serial: 2, expires_unix_s: 0 }).charter(R0));
+    let mut world = World::new(topology);
+    world.intrude(NodeId::RECEIVER, &[Message::Charter { piece, is_last: true }]);
+    assert_eq!(world.nodes[NodeId::RECEIVER.index()].withdrawal(), None);
 }
 
 /// Each of 12 relays has a link to every other, and all have had a change for a while.

@@ -37,6 +37,8 @@ pub struct World {
     pub flaps: bool,
     /// Calls to it get no answer.
     pub unreachable: Option<NodeId>,
+    /// Calls to it fail at once.
+    pub refusing: Option<NodeId>,
     /// Its own calls get none.
     pub mute: Option<NodeId>,
     pub log: ChangeLog,
@@ -95,6 +97,7 @@ impl World {
             statement: first.statement(),
             flaps: false,
             unreachable: None,
+            refusing: None,
             mute: None,
             cut: None,
             is_old: false,
@@ -155,10 +158,26 @@ impl World {
 
     /// As if it had been given a charter with that serial, and no log.
     pub fn restart_with_serial(&mut self, node: NodeId, serial: u64) {
+        self.restart_with_charter(node, serial, &[]);
+    }
+
+    /// The same with a charter that gives new keys to those that are `replaced`.
+    pub fn restart_with_charter(&mut self, node: NodeId, serial: u64, replaced: &[NodeId]) {
         self.restart_on_empty_disk(node);
-        let fork = authority(&self.topology, &vec![0; self.topology.node_count()], serial);
+        let generations = Vec::from_iter(self.topology.nodes().map(|it| u8::from(replaced.contains(&it))));
+        let fork = authority(&self.topology, &generations, serial);
         let charter = fork.charter(node).verify(&root().public().signing).unwrap();
         self.nodes[node.index()] = Gossip::new(self.now, &charter, Vec::new(), ChangeLog::default());
+    }
+
+    /// As it was before it had its link to `gained`.
+    pub fn restore_without(&mut self, node: NodeId, gained: NodeId) {
+        let mut topology = self.topology.clone();
+        topology.links.retain(|&link| link != (node, gained) && link != (gained, node));
+        let old = authority(&topology, &vec![0; topology.node_count()], 1).charter(node);
+        self.installed[node.index()] = old.verify(&root().public().signing).unwrap();
+        self.restart_on_empty_disk(node);
+        self.nodes[node.index()].set_restored(true);
     }
 
     /// Puts the node back to what it is in `earlier`. The other ends of its calls learn of that only by their probes, and
@@ -254,6 +273,9 @@ impl World {
     fn dial(&mut self, node: NodeId, peer: NodeId) {
         self.count += 1;
         *self.dials.entry(node).or_default() += 1;
+        if self.refusing == Some(peer) {
+            return self.nodes[node.index()].handle_closed(self.now, Call::Dialled(peer));
+        }
         let is_cut = self.cut.is_some_and(|cut| cut == [node, peer] || cut == [peer, node]);
         if self.unreachable == Some(peer) || self.mute == Some(node) || is_cut {
             return;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use scree_base::SecretKey;
 use scree_node::key_file::{self, NodeKey};
 use scree_node::output::{self, Draft};
-use scree_node::{Config, Standing, key_notes, next_key, published};
+use scree_node::{Config, Standing, key_notes, next_key, original, published};
 
 /// Not `new`, which is what people call the files that they bring.
 const DRAFT_EXTENSION: &str = "installing";
@@ -90,6 +90,7 @@ impl Install {
         if self.charter.is_some() {
             // A read-only folder does without.
             published::begin(&config, &standing.charter).ok();
+            original::vouch(&config, &standing.charter);
         }
         let (serial, key) = (identity.charter.edition.serial, identity.key.public().signing);
         outln!("{} has charter {serial} and key {key}, for its next SIGHUP or start", config.node)?;

@@ -253,30 +253,109 @@ fn a_member_that_is_deployed_afresh_takes_no_part_while_it_trusts_a_withdrawn_ke
 
 #[test]
 fn an_endpoint_that_is_restored_whole_takes_nothing_under_a_key_that_a_slow_neighbour_knows_to_be_retired() {
-    restore_beside_a_thief(false, |_| thread::sleep(SILENCE_WAIT / 2));
+    restore_beside_a_thief(Restore::Copy, |_| thread::sleep(SILENCE_WAIT / 2));
 }
 
 #[test]
 fn nor_if_it_has_to_refuse_that_change_as_a_fork() {
-    restore_beside_a_thief(true, |_| {});
+    restore_beside_a_thief(Restore::ForkedCopy, |_| {});
+}
+
+#[test]
+fn nor_if_that_neighbour_is_silent_for_longer() {
+    restore_beside_a_thief(Restore::Copy, await_thief_or_doubt);
 }
 
 /// See `journal/bugs/restored-endpoint-trusts-a-retired-key.md`.
 #[test]
 #[should_panic(expected = "the retired key has counted")]
-fn nor_if_that_neighbour_is_silent_for_longer() {
-    restore_beside_a_thief(false, |mesh| {
-        wait_until("the thief gets in", || mesh.status("receiver")["synced_through"] == 2)
+fn nor_if_it_comes_from_a_snapshot_meanwhile() {
+    restore_beside_a_thief(Restore::Snapshot, await_thief_or_doubt);
+}
+
+fn await_thief_or_doubt(mesh: &Mesh) {
+    wait_until("it decides", || {
+        let status = mesh.status("receiver");
+        status["synced_through"] == 2 || status["findings"][0]["reason"] == "membership_unconfirmed"
     });
 }
 
-/// The one neighbour that knows of the thief's retirement is silent during `silence`.
-fn restore_beside_a_thief(is_forked: bool, silence: impl FnOnce(&Mesh)) {
+#[test]
+fn a_restored_endpoint_goes_on_without_a_dead_neighbour_at_the_operators_word_and_then_for_good() {
     let mut mesh = enrolled_mesh("tcp");
+    mesh.succeed("send", "first\n");
+    mesh.kill("r1");
+    for is_published in [false, true] {
+        mesh.kill("receiver");
+        mesh.copy_folder(&mesh.path("receiver"), &mesh.path("backup"));
+        put_back_receiver(&mesh);
+        mesh.start("receiver");
+        wait_until("it says so", || mesh.status("receiver")["findings"][0]["reason"] == "membership_unconfirmed");
+        if is_published {
+            member(&mesh, "renew");
+            mesh.run(&publish(&mesh, "receiver", "--force --wait 0"), "");
+        } else {
+            mesh.succeed(&install("receiver"), "");
+            mesh.hang_up("receiver", "reloaded");
+        }
+        mesh.succeed("send", "second\n");
+        mesh.kill("receiver");
+        mesh.start("receiver");
+        mesh.succeed("send", "third\n");
+    }
+}
+
+#[test]
+fn a_restored_endpoint_takes_nothing_under_a_key_that_was_retired_by_hand() {
+    let mut mesh = enrolled_mesh("tcp");
+    mesh.succeed("send", "first\n");
+    keygen(&mesh, "spare");
+    member(&mesh, "replace sender --key spare.pub");
+    mesh.succeed(&install("r1"), "");
+    mesh.hang_up("r1", "reloaded");
+    let is_behind = |mesh: &Mesh| mesh.status("receiver")["findings"][0]["reason"] == "membership_behind";
+    wait_until("the running receiver says so", || is_behind(&mesh));
+
+    // It has all that it had before the change, like one that comes from a snapshot.
+    mesh.kill("receiver");
+    let mut thief = Process::start(&mesh, "send");
+    thief.feed("under the retired key\n");
+    mesh.start("receiver");
+    wait_until("it says so again", || is_behind(&mesh));
+    thread::sleep(SILENCE_WAIT * 2);
+    assert_eq!(mesh.status("receiver")["synced_through"], 1);
+
+    mesh.succeed(&install("receiver"), "");
+    mesh.hang_up("receiver", "reloaded");
+    wait_until("that is over", || !is_behind(&mesh));
+    assert_eq!(mesh.status("receiver")["synced_through"], 1);
+}
+
+#[derive(PartialEq)]
+enum Restore {
+    Copy,
+    /// It has a later charter of a fork.
+    ForkedCopy,
+    /// Its files are the very ones that it has had.
+    Snapshot,
+}
+
+fn put_back_receiver(mesh: &Mesh) {
+    fs::remove_dir_all(mesh.path("receiver")).unwrap();
+    fs::rename(mesh.path("backup"), mesh.path("receiver")).unwrap();
+}
+
+/// The one neighbour that knows of the thief's retirement is silent during `silence`.
+fn restore_beside_a_thief(restore: Restore, silence: impl FnOnce(&Mesh)) {
+    let (mut mesh, is_forked) = (enrolled_mesh("tcp"), restore == Restore::ForkedCopy);
     mesh.succeed("send", "first\n");
     ["sender", "r2", "r3", "receiver"].into_iter().for_each(|node| mesh.kill(node));
     mesh.copy_folder(&mesh.path("receiver"), &mesh.path("backup"));
-    if is_forked {
+    if restore == Restore::Snapshot {
+        for (from, to) in [("backup", "copy"), ("receiver", "backup"), ("copy", "receiver")] {
+            fs::rename(mesh.path(from), mesh.path(to)).unwrap();
+        }
+    } else if is_forked {
         mesh.copy_folder(&mesh.path("office"), &mesh.path("fork"));
         // The thief's path has it too, and so heeds no log below serial 3.
         [800, 900].iter().for_each(|days| _ = mesh.succeed(&format!("member --dir fork renew --days {days}"), ""));
@@ -291,8 +370,7 @@ fn restore_beside_a_thief(is_forked: bool, silence: impl FnOnce(&Mesh)) {
     wait_until("r1 has it", || mesh.log("r1").contains("took a published change"));
     // Or r0 would tell the thief's path.
     ["receiver", "r0"].into_iter().for_each(|node| mesh.kill(node));
-    fs::remove_dir_all(mesh.path("receiver")).unwrap();
-    fs::rename(mesh.path("backup"), mesh.path("receiver")).unwrap();
+    put_back_receiver(&mesh);
 
     mesh.signal("r1", Signal::STOP);
     ["r2", "r3", "sender"].into_iter().for_each(|node| mesh.start(node));

@@ -1,0 +1,22 @@
+# A restored end trusted a key that was retired by hand
+
+**Found by** an independent test of access and keys.
+
+**How it showed.** The sender's key was withdrawn by installing charters. The receiver was restored whole, and put out a command under the old key with status 0, although an honest neighbour had the new charter and answered at once.
+
+**Cause.** A neighbour told only how far its log went, and a charter that is installed by hand is in no log.
+
+**Fix.** On calls with an endpoint, both sides also name their serials. A node whose charter is later than its log brings that charter to the endpoint, by a call of its own, as it would the log. If it lacks a key of the other end, a start is held,
+and a running endpoint reports `membership_behind`. An unproved claim costs a start 20 s, like one about the log.
+
+| Option | Why not |
+|---|---|
+| The charter in the callee's answer | Any stranger could download a relay's neighbours and their addresses |
+| A short statement of the ends' keys in each charter file | Relays of 0.6.0 could not read the file, and charters that are already signed would lack it |
+| `scree install` brings the log too | A charter can also be copied into place |
+| Stop a running endpoint too | Each rotation by hand would stop the stream between the relay's turn and the endpoint's |
+
+**Tests.** `a_restored_endpoint_takes_nothing_under_a_key_that_was_retired_by_hand` in `crates/scree/tests/plain/withdrawals.rs`, and
+`a_neighbour_shows_an_endpoint_a_charter_that_it_has_had_by_hand_and_a_later_fork_does_not_hide_that` in the gossip's simulation.
+
+**Cost.** Two new messages, which earlier versions skip, and 50 bytes on each call of an endpoint. The neighbour must have this version. An endpoint that starts in the middle of a withdrawal by hand waits for its own charter.
