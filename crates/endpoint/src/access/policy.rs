@@ -1,23 +1,23 @@
 //! An endpoint's TLS files, and what it reads from a client's certificate.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_node::expiry::Expiry;
 use scree_node::{EndpointConfig, TlsConfig, pem_file};
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
-use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{CertificateError, RootCertStore, ServerConfig};
 use x509_parser::oid_registry as oids;
 use x509_parser::prelude::{GeneralName, X509Certificate};
 
 use super::forms;
+use super::revocation::Revoking;
 
 /// Of issuers above an authority. It ends the search among those that have signed each other.
 const LINE_MAX: usize = 6;
@@ -25,7 +25,12 @@ const LINE_MAX: usize = 6;
 pub struct Policy {
     /// Of the endpoint's own certificate and of the clients' authorities.
     pub expiries: Vec<Expiry>,
-    pub(super) acceptor: TlsAcceptor,
+    pub(super) server: ServerConfig,
+    trust: Arc<Mutex<Trust>>,
+}
+
+/// Whom the policy admits. Each handshake asks it too.
+struct Trust {
     authorities: Vec<CertificateDer<'static>>,
     /// Those of them that are not revoked, each with its last second. The verifier heeds no anchor's dates.
     anchors: Vec<(CertificateDer<'static>, u64)>,
@@ -53,9 +58,13 @@ impl Policy {
         let (chain, authorities) = (read_certificates(&config.certificate)?, read_certificates(&config.client_ca)?);
         let expiries = chain.iter().chain(&authorities).map(|der| Ok(expiry(&parse(der)?))).collect::<Result<_>>()?;
 
+        let verifier = verifier_for(authorities.iter())?;
+        let trust = Arc::new(Mutex::new(Trust { authorities, anchors: Vec::new(), revoked: Vec::new() }));
+        let shared = trust.clone();
+        let refusal = Box::new(move |chain: &[_], now| lock(&shared).refusal(chain, now));
         let mut server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier_for(authorities.iter())?)
+            .with_client_cert_verifier(Arc::new(Revoking { verifier, refusal }))
             .with_single_cert(chain, read_key(&config.key)?)
             .with_context(|| format!("{} is not the key of {}", config.key.display(), config.certificate.display()))?;
         server.session_storage = Arc::new(NoServerSessionStorage {});
@@ -63,15 +72,15 @@ impl Policy {
         server.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
 
         config.revoked.iter().try_for_each(|serial| plain_serial(serial).map(drop))?;
-        let acceptor = Arc::new(server).into();
-        let mut policy = Policy { expiries, acceptor, authorities, anchors: Vec::new(), revoked: Vec::new() };
+        let policy = Policy { expiries, server, trust };
         policy.revoke(config);
         Ok(policy)
     }
 
     /// For `scree check`: what would shut out clients that the operator means to admit. A start goes on despite it.
     pub fn review(&self, config: &TlsConfig) -> Result<()> {
-        for authority in &self.authorities {
+        let trust = lock(&self.trust);
+        for authority in &trust.authorities {
             let authority = parse(authority)?;
             ensure!(
                 is_usable(&authority),
@@ -85,7 +94,7 @@ impl Policy {
             let issuer = parse(issuer)?;
             let serial = plain_serial(&issuer.raw_serial_as_string())?;
             ensure!(
-                !self.revoked.contains(&serial),
+                !trust.revoked.contains(&serial),
                 "`revoked` lists {serial}, which is also the number of the authority {}, and shuts out all its clients: \
                  list the SHA-256 fingerprint of the certificate that you mean",
                 issuer.subject()
@@ -95,7 +104,22 @@ impl Policy {
     }
 
     /// Adds those entries of the config's list that are well formed.
-    pub(super) fn revoke(&mut self, config: &TlsConfig) {
+    pub(super) fn revoke(&self, config: &TlsConfig) {
+        lock(&self.trust).revoke(config);
+    }
+
+    /// Judges by the time that the credential was shown, so that no clock ever ends a connection.
+    pub(super) fn check(&self, Credential { chain, shown_at, .. }: &Credential) -> Result<()> {
+        lock(&self.trust).check(chain, *shown_at, shown_at.as_secs())
+    }
+}
+
+fn lock(trust: &Mutex<Trust>) -> MutexGuard<'_, Trust> {
+    trust.lock().expect("nothing panics under this lock")
+}
+
+impl Trust {
+    fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
         let unrevoked = self.authorities.iter().filter(|it| !self.is_under_revoked(it));
         self.anchors = unrevoked.map(|it| (it.clone(), self.last_second(it, LINE_MAX))).collect();
@@ -119,12 +143,17 @@ impl Policy {
         line.any(|it| self.check_unrevoked(it).is_err())
     }
 
-    /// Judges by the time that the credential was shown, so that no clock ever ends a connection.
-    pub(super) fn check(&self, Credential { chain, shown_at, .. }: &Credential) -> Result<()> {
+    /// For a chain that would pass if no authority had expired, and nothing were revoked.
+    fn refusal(&self, chain: &[CertificateDer<'static>], now: UnixTime) -> Option<CertificateError> {
+        self.check(chain, now, now.as_secs()).err()?;
+        Some(if self.check(chain, now, 0).is_ok() { CertificateError::Expired } else { CertificateError::Revoked })
+    }
+
+    fn check(&self, chain: &[CertificateDer<'static>], shown_at: UnixTime, anchors_at_s: u64) -> Result<()> {
         chain.iter().try_for_each(|certificate| self.check_unrevoked(certificate))?;
-        let anchors = self.anchors.iter().filter(|(_, last_s)| shown_at.as_secs() <= *last_s).map(|(it, _)| it);
+        let anchors = self.anchors.iter().filter(|(_, last_s)| anchors_at_s <= *last_s).map(|(it, _)| it);
         let verifier = verifier_for(anchors).ok().context("its authority is revoked, or has expired")?;
-        verifier.verify_client_cert(&chain[0], &chain[1..], *shown_at)?;
+        verifier.verify_client_cert(&chain[0], &chain[1..], shown_at)?;
         Ok(())
     }
 
