@@ -1,5 +1,6 @@
 //! An endpoint's TLS files, and what it reads from a client's certificate.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -101,6 +102,13 @@ impl Policy {
             );
         }
         Ok(())
+    }
+
+    /// The same for all policies that have the same `revoked` and `client_ca`, in whatever order and spelling.
+    pub(super) fn digest(&self) -> String {
+        let trust = lock(&self.trust);
+        let authorities = BTreeSet::from_iter(trust.authorities.iter().map(|authority| &authority[..]));
+        fingerprint(&scree_base::encode(&(BTreeSet::from_iter(&trust.revoked), authorities)))
     }
 
     /// Adds those entries of the config's list that are well formed.
