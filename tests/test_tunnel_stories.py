@@ -3,6 +3,7 @@
 import fcntl
 import os
 import random
+import re
 import select
 import socket
 import struct
@@ -13,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import pytest
+import scree
 from conftest import PATIENCE_S, eventually
 from streams_site import STREAMS
 from tunnel_site import PATIENT, Tunnel, read_all
@@ -184,3 +186,36 @@ def test_an_answer_reaches_a_program_that_is_still_writing_when_the_other_closes
         while True:
             client.sendall(bytes(1 << 16))
     assert client.recv(100) == b"too large"
+
+
+def test_commands_of_several_connections_keep_their_order_while_the_line_is_full(stack, make_mesh):
+    mesh = make_mesh(streams=STREAMS)
+    tunnel = Tunnel(stack, mesh, *PATIENT)
+    (reports, _), (first, _), (second, _) = [tunnel.join() for _ in range(3)]
+    mesh.inject("pause", nodes=RELAYS)
+    for _ in range(100):
+        reports.sendall(b"voltage")
+        time.sleep(0.005)
+    commands = [b"command %d" % number for number in range(5)]
+    for end, command in zip([first, second, first, None, second], commands):
+        (end or tunnel.dial()).sendall(command)
+        time.sleep(0.5)
+    mesh.inject("resume", nodes=RELAYS)
+
+    def carried():
+        payloads = [it.payload for it in scree.Reader(mesh.receiver_api, stream="control", stop_at_end=True)]
+        found = re.findall(rb"command \d", b"".join(payloads))
+        return len(found) == len(commands) and found
+
+    assert eventually(carried) == commands
+
+
+def test_a_burst_of_callers_reaches_a_target_with_a_short_backlog(stack, make_mesh):
+    """With the kernel's own repeats, each three would take a second."""
+    tunnel = Tunnel(stack, make_mesh(streams=STREAMS), "--max-delay", "30")
+    tunnel.server.listen(1)
+    for number in range(200):
+        tunnel.dial().sendall(b"%d" % number)
+    for number in range(200):
+        time.sleep(0.002)
+        assert stack.enter_context(tunnel.server.accept()[0]).recv(9) == b"%d" % number

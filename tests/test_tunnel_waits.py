@@ -7,8 +7,10 @@ import socket
 import struct
 import subprocess
 import sys
+import threading
 import time
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 
 import pytest
 import scree
@@ -166,3 +168,24 @@ def test_a_silent_address_of_the_target_does_not_hide_the_next(stack, folder):
     stack.enter_context(socket.create_connection(deaf.getsockname()))
     for _ in range(3):
         tunnel.check_service()
+
+
+def test_a_caller_is_served_beside_connections_that_keep_the_line_full_of_commands(stack, make_mesh):
+    mesh = make_mesh(streams=STREAMS)
+    tunnel, is_over = Tunnel(stack, mesh, "--max-delay", "20"), threading.Event()
+    pairs = [tunnel.join() for _ in range(60)]
+    mesh.inject("line", nodes=["sender"], mbit_s=1)
+
+    def chat(near, far):
+        while not is_over.is_set():
+            near.sendall(bytes(1500))
+            far.recv(1)
+            while has_news(far):
+                far.recv(1500)
+
+    with ThreadPoolExecutor(len(pairs)) as threads, ExitStack() as ending:
+        ending.callback(is_over.set)
+        chats = threads.map(chat, *zip(*pairs))
+        time.sleep(2)
+        tunnel.check_service()
+    assert not any(chats)

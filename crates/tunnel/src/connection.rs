@@ -224,6 +224,6 @@ impl Connection {
         {
             socket.close_cleanly();
         }
-        link.tell(self.id, Part::Closed);
+        link.send_part(Share::Commands, self.id, Duration::ZERO, Part::Closed);
     }
 }

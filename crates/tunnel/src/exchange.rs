@@ -17,7 +17,7 @@ use crate::connection::Connection;
 use crate::dialler::Dialler;
 use crate::entrance::Caller;
 use crate::frame::{ConnectionId, Part};
-use crate::limits::{COMMAND_BYTES_MAX, CONNECTIONS_MAX, ORDER_WAIT_MAX, PIECE_COST, UNWRITTEN_BYTES_MAX};
+use crate::limits::{COMMAND_BYTES_MAX, CONNECTIONS_MAX, PIECE_COST, UNWRITTEN_BYTES_MAX, order_wait_max};
 use crate::link::Link;
 use crate::outflow::{Piece, check_age};
 use crate::poller::Poller;
@@ -29,10 +29,10 @@ pub struct Exchange<'a> {
     dialler: Option<Dialler>,
     poller: Poller,
     connections: BTreeMap<ConnectionId, Connection>,
-    /// They wait for the far tunnel, for the line, or for a connection that is ending.
+    /// They wait for the far tunnel, or for a connection that is ending.
     callers: VecDeque<Caller>,
-    /// Those whose bytes wait for the line, by share. Each is in one at most.
-    queues: [VecDeque<ConnectionId>; 2],
+    /// Those that wait for their turn.
+    transfers: VecDeque<ConnectionId>,
     /// Parts that wait for an earlier opening, each with when it came and a time before what it tells of.
     arrivals: VecDeque<(Time, ConnectionId, Time, Part)>,
     /// Those that may owe a credit.
@@ -49,7 +49,7 @@ impl<'a> Exchange<'a> {
             poller: Poller::new()?,
             connections: BTreeMap::new(),
             callers: VecDeque::new(),
-            queues: Default::default(),
+            transfers: VecDeque::new(),
             arrivals: VecDeque::new(),
             written: BTreeSet::new(),
             pool: Pool::default(),
@@ -97,11 +97,15 @@ impl<'a> Exchange<'a> {
         while let Some((_, id, since, part)) = self.next_arrival() {
             self.apply(id, since, part);
         }
+        while let Some(id) = self.link.advance() {
+            if self.link.lined_up_cost(id) == 0 {
+                self.attend(id);
+            }
+        }
         // A caller comes after all that was written before its call.
         self.poller.news().into_iter().for_each(|id| self.attend(id));
-        self.take_turns(Share::Commands);
         self.admit_callers();
-        self.take_turns(Share::Transfers);
+        self.take_turns();
         for id in std::mem::take(&mut self.written) {
             self.with(id, Connection::give_credit);
         }
@@ -114,9 +118,10 @@ impl<'a> Exchange<'a> {
 
     /// Once in each [`LOOK_GAP`](crate::limits::LOOK_GAP).
     pub fn look(&mut self) {
+        self.link.look();
         let ids = Vec::from_iter(self.connections.keys().copied());
         for &id in &ids {
-            let is_queued = self.is_queued(id);
+            let is_queued = self.transfers.contains(&id);
             self.try_with(id, |connection, link| connection.look(link, is_queued));
         }
         for id in ids {
@@ -134,7 +139,8 @@ impl<'a> Exchange<'a> {
 
     fn next_arrival(&mut self) -> Option<(Time, ConnectionId, Time, Part)> {
         let is_dialling = self.dialler.as_ref().is_some_and(Dialler::is_busy);
-        self.arrivals.pop_front_if(|(came_at, ..)| !is_dialling || came_at.elapsed() >= ORDER_WAIT_MAX)
+        let wait_max = order_wait_max(self.link.max_delay());
+        self.arrivals.pop_front_if(|(came_at, ..)| !is_dialling || came_at.elapsed() >= wait_max)
     }
 
     fn apply(&mut self, id: ConnectionId, since: Time, part: Part) {
@@ -193,9 +199,6 @@ impl<'a> Exchange<'a> {
                 tracing::warn!("a connection is reset: there are {CONNECTIONS_MAX} already");
                 continue;
             }
-            if !self.queue(Share::Commands).is_empty() || !self.link.has_room(Share::Commands) {
-                return;
-            }
             let (Caller { socket, since }, id) = (self.callers.pop_front().expect("one waits"), rand::random());
             if let Err(error) = self.poller.watch(&socket, id) {
                 tracing::warn!("a connection is reset: {error}");
@@ -212,44 +215,38 @@ impl<'a> Exchange<'a> {
     fn attend(&mut self, id: ConnectionId) {
         self.try_with(id, Connection::write);
         self.written.insert(id);
-        if !self.is_queued(id) {
-            self.read(id, None);
+        if !self.transfers.contains(&id) {
+            self.read(id, false);
         }
         self.with(id, Connection::settle);
     }
 
-    fn take_turns(&mut self, share: Share) {
-        while self.link.has_room(share)
-            && let Some(id) = self.queue(share).pop_front()
+    fn take_turns(&mut self) {
+        while self.link.has_room(Share::Transfers)
+            && let Some(id) = self.transfers.pop_front()
         {
-            self.read(id, Some(share));
+            self.read(id, true);
             self.with(id, Connection::settle);
         }
     }
 
-    /// Sends a piece if the connection has its turn, and more while nobody is ahead of it. Queues it for the rest.
-    fn read(&mut self, id: ConnectionId, mut turn: Option<Share>) {
-        let mut share = turn.unwrap_or(Share::Commands);
+    /// Takes a command at once. Of a transfer it sends a piece if that has its turn, and more while no other waits.
+    fn read(&mut self, id: ConnectionId, mut has_turn: bool) {
+        let mut is_transfer = has_turn;
         while let Some(waiting_bytes) = self.with(id, Connection::offer).flatten() {
-            if turn.take().is_none() {
-                share = if waiting_bytes > COMMAND_BYTES_MAX { Share::Transfers } else { share };
-                if !self.queue(share).is_empty() || !self.link.has_room(share) {
-                    self.queue(share).push_back(id);
-                    return self.connections.get_mut(&id).into_iter().for_each(Connection::note_queued);
-                }
+            let lined_up = self.link.lined_up_cost(id);
+            is_transfer |= lined_up + waiting_bytes > COMMAND_BYTES_MAX;
+            let is_due =
+                std::mem::take(&mut has_turn) || self.transfers.is_empty() && self.link.has_room(Share::Transfers);
+            if is_transfer && (lined_up > 0 || !is_due) {
+                // One that has commands waiting is attended to when those have left.
+                self.transfers.extend((lined_up == 0).then_some(id));
+                return self.connections.get_mut(&id).into_iter().for_each(Connection::note_queued);
             }
-            let transfers = self.queue(Share::Transfers).len() + 1;
-            let bytes_max = self.link.turn_bytes(transfers).min(waiting_bytes);
+            let share = if is_transfer { Share::Transfers } else { Share::Commands };
+            let bytes_max = self.link.turn_bytes(self.transfers.len() + 1).min(waiting_bytes);
             self.try_with(id, |connection, link| connection.send(link, share, bytes_max));
         }
-    }
-
-    fn queue(&mut self, share: Share) -> &mut VecDeque<ConnectionId> {
-        &mut self.queues[share as usize]
-    }
-
-    fn is_queued(&self, id: ConnectionId) -> bool {
-        self.queues.iter().any(|queue| queue.contains(&id))
     }
 
     fn with<T>(&mut self, id: ConnectionId, step: impl FnOnce(&mut Connection, &mut Link) -> T) -> Option<T> {
@@ -264,7 +261,7 @@ impl<'a> Exchange<'a> {
     ) -> Option<T> {
         let connection = self.connections.get_mut(&id)?;
         let outcome = step(connection, &mut self.link);
-        if outcome.is_ok() && connection.is_finished() {
+        if outcome.is_ok() && connection.is_finished() && self.link.lined_up_cost(id) == 0 {
             self.remove(id);
         }
         outcome.map_err(|reason| self.reset(id, reason)).ok()
@@ -272,13 +269,16 @@ impl<'a> Exchange<'a> {
 
     fn reset(&mut self, id: ConnectionId, reason: anyhow::Error) {
         tracing::warn!("a connection is reset: {reason:#}");
+        if self.link.withdraw(id) {
+            self.link.tell(id, Part::Reset);
+        }
         self.remove(id);
-        self.link.tell(id, Part::Reset);
     }
 
     fn remove(&mut self, id: ConnectionId) -> Option<Connection> {
         self.dialler.iter_mut().for_each(|dialler| dialler.cancel(id));
-        self.queues.iter_mut().for_each(|queue| queue.retain(|queued| *queued != id));
+        self.transfers.retain(|queued| *queued != id);
+        self.link.withdraw(id);
         self.connections.remove(&id)
     }
 }

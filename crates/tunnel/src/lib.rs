@@ -16,6 +16,7 @@ mod entrance;
 mod exchange;
 mod frame;
 mod limits;
+mod lineup;
 mod link;
 mod meter;
 mod outflow;

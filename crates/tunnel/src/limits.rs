@@ -28,13 +28,16 @@ pub const NAME_BYTES_MAX: usize = 64;
 pub const MAX_DELAYS: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(86_400);
 /// How often each socket is looked at. Its next bytes may count as that much older than they are.
 pub const LOOK_GAP: Duration = Duration::from_millis(50);
-/// What has come after an opening waits so long at most for the target's answer, and then goes ahead of it.
-pub const ORDER_WAIT_MAX: Duration = Duration::from_millis(200);
 /// Between greetings while there are connections, and while there are none.
 pub const BUSY_GREETING_GAP: Duration = Duration::from_secs(1);
 pub const IDLE_GREETING_GAP: Duration = Duration::from_secs(30);
 /// A connection is reset when the far tunnel has been silent for this much more than the greatest delay.
 pub const SILENCE_MARGIN: Duration = BUSY_GREETING_GAP.saturating_mul(2);
+
+/// What has come after an opening waits so long at most for the target's answer, and then goes ahead of it.
+pub fn order_wait_max(max_delay: Duration) -> Duration {
+    (max_delay / 10).min(Duration::from_millis(200))
+}
 
 /// A longer wait for a sign of progress is an outage, and ages the bytes that are pushed back.
 pub fn stall_min(max_delay: Duration) -> Duration {
@@ -44,4 +47,16 @@ pub fn stall_min(max_delay: Duration) -> Duration {
 /// Between greetings while a program reads slowly, which show the far tunnel that this is no outage.
 pub fn pushback_greeting_gap(max_delay: Duration) -> Duration {
     (stall_min(max_delay) / 5).min(BUSY_GREETING_GAP)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_that_the_target_ignores_leaves_other_connections_most_of_their_time() {
+        for max_delay in [*MAX_DELAYS.start(), Duration::from_secs(5), *MAX_DELAYS.end()] {
+            assert!(order_wait_max(max_delay) + LOOK_GAP < max_delay / 2);
+        }
+    }
 }

@@ -7,6 +7,8 @@ use scree_api::{Draft, Producer};
 use crate::budget::{Budget, Share};
 use crate::clock::{FarClock, Time};
 use crate::frame::{Body, ConnectionId, Frame, Part, Run};
+use crate::limits::stall_min;
+use crate::lineup::Lineup;
 
 /// In a long outage, more greetings than this would only take memory.
 const UNSAVED_GREETINGS_MAX: usize = 10_000;
@@ -19,6 +21,7 @@ pub struct Link<'a> {
     pub greeted_at: Option<Time>,
     own_max_delay: Duration,
     budget: Budget,
+    lineup: Lineup,
 }
 
 /// One run of the far tunnel.
@@ -31,7 +34,8 @@ pub struct Peer {
 
 impl<'a> Link<'a> {
     pub fn new(producer: &'a Producer, own_max_delay: Duration) -> Link<'a> {
-        Link { run: rand::random(), producer, peer: None, greeted_at: None, own_max_delay, budget: Budget::new() }
+        let (budget, lineup) = (Budget::new(), Lineup::new(Time::now()));
+        Link { run: rand::random(), producer, peer: None, greeted_at: None, own_max_delay, budget, lineup }
     }
 
     /// The lower of the two tunnels'.
@@ -56,12 +60,42 @@ impl<'a> Link<'a> {
         self.budget.note_saved(Time::now(), through);
     }
 
-    /// For a part without bytes, which never waits for room.
-    pub fn tell(&mut self, connection: ConnectionId, part: Part) {
-        self.send_part(Share::Commands, connection, Duration::ZERO, part);
+    pub fn look(&mut self) {
+        self.lineup.look(self.worked_at(Time::now()), stall_min(self.max_delay()));
     }
 
+    /// What that connection has waiting among the commands. It may send nothing else meanwhile.
+    pub fn lined_up_cost(&self, connection: ConnectionId) -> usize {
+        self.lineup.cost_of(connection)
+    }
+
+    /// For a part that may overtake all that waits.
+    pub fn tell(&mut self, connection: ConnectionId, part: Part) {
+        self.send_now(Share::Commands, connection, Duration::ZERO, part);
+    }
+
+    /// A transfer must have room. Anything else waits here for it.
     pub fn send_part(&mut self, share: Share, connection: ConnectionId, age: Duration, part: Part) {
+        if share == Share::Transfers || self.lineup.is_empty() && self.has_room(share) {
+            self.send_now(share, connection, age, part);
+        } else {
+            self.lineup.push(Time::now(), connection, age, part);
+        }
+    }
+
+    /// Sends the first part that waits, if there is room. Gives its connection.
+    pub fn advance(&mut self) -> Option<ConnectionId> {
+        let (connection, age, part) = self.has_room(Share::Commands).then(|| self.lineup.pop(Time::now()))??;
+        self.send_now(Share::Commands, connection, age, part);
+        Some(connection)
+    }
+
+    /// Drops what the connection has waiting. Says whether the far tunnel knows of it.
+    pub fn withdraw(&mut self, connection: ConnectionId) -> bool {
+        !self.lineup.remove(connection)
+    }
+
+    fn send_now(&mut self, share: Share, connection: ConnectionId, age: Duration, part: Part) {
         let body = Body::Part { connection, age_us: age.as_micros() as u64, part };
         self.send(share, self.peer.as_ref().map(|peer| peer.run), body);
     }
