@@ -1,6 +1,7 @@
 """Programs see through a tunnel what they see over plain TCP. TUNNEL_SEEDS=FIRST:LAST plays other seeds."""
 
 import fcntl
+import itertools
 import os
 import random
 import re
@@ -219,3 +220,14 @@ def test_a_burst_of_callers_reaches_a_target_with_a_short_backlog(stack, make_me
     for number in range(200):
         time.sleep(0.002)
         assert stack.enter_context(tunnel.server.accept()[0]).recv(9) == b"%d" % number
+
+
+def test_callers_are_as_old_as_their_own_wait_although_the_kernels_queue_is_never_empty(stack, make_mesh):
+    tunnel, ends_at = Tunnel(stack, make_mesh(streams=STREAMS), "--max-delay", "15"), time.monotonic() + 20
+    tunnel.check_service()
+    for number in itertools.takewhile(lambda _: time.monotonic() < ends_at, itertools.count()):
+        with socket.create_connection(("127.0.0.1", tunnel.port)) as end:
+            end.sendall(b"%d" % number)
+        if number >= 700:
+            with tunnel.server.accept()[0] as end:
+                assert read_all(end) == b"%d" % (number - 700)

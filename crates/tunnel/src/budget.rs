@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::clock::Time;
-use crate::limits::{COMMAND_BYTES_MAX, PIECE_BYTES_MAX, PIECE_COST, WINDOW_BYTES_MIN};
+use crate::limits::{COMMAND_BYTES_MAX, PIECE_BYTES_MAX, PIECE_COST, WINDOW_BYTES_MIN, stall_min};
 use crate::meter::Meter;
 
 /// For the transfers. Commands may have half as much again.
@@ -33,6 +33,8 @@ pub struct Budget {
     saved: Meter,
     /// Of the last frame that met no queue.
     round_trip: Duration,
+    /// A slow average of how long the first frame of each receipt had been unsaved.
+    usual_wait: Duration,
     receipt_at: Option<Time>,
 }
 
@@ -51,6 +53,7 @@ impl Budget {
             saved_through: 0,
             saved: Meter::default(),
             round_trip: Duration::ZERO,
+            usual_wait: Duration::ZERO,
             receipt_at: None,
         }
     }
@@ -61,7 +64,9 @@ impl Budget {
 
     /// How much one of so many transfers may send before the next has its turn.
     pub fn turn_bytes(&mut self, now: Time, max_delay: Duration, transfers: usize) -> usize {
-        (self.size(now, max_delay) / transfers.max(TURNS_MIN)).clamp(COMMAND_BYTES_MAX, PIECE_BYTES_MAX)
+        let size = self.size(now, max_delay);
+        let room = size.saturating_sub(self.unsaved_bytes[Share::Transfers as usize]);
+        room.min(size / transfers.max(TURNS_MIN)).clamp(COMMAND_BYTES_MAX, PIECE_BYTES_MAX)
     }
 
     pub fn unsaved_frames(&self) -> usize {
@@ -73,6 +78,11 @@ impl Budget {
         self.unsaved.front().map_or(now, |oldest| oldest.sent_at.max(self.receipt_at.unwrap_or(oldest.sent_at)))
     }
 
+    /// A longer wait for a sign of progress is an outage. A line that is slow at all times gets longer.
+    pub fn stall_min(&self, max_delay: Duration) -> Duration {
+        (2 * self.usual_wait).min(max_delay / 2).max(stall_min(max_delay))
+    }
+
     pub fn note_sent(&mut self, now: Time, share: Share, bytes: usize) {
         let (cost, met_no_queue) = (bytes + PIECE_COST, self.unsaved_bytes.iter().sum::<usize>() < WINDOW_BYTES_MIN);
         self.unsaved.push_back(Unsaved { share, cost, sent_at: now, met_no_queue });
@@ -81,7 +91,7 @@ impl Budget {
 
     /// Frames count from 1.
     pub fn note_saved(&mut self, now: Time, through: u64) {
-        let mut bytes = 0;
+        let (mut bytes, first_sent_at) = (0, self.unsaved.front().map_or(now, |first| first.sent_at));
         while let Some(frame) = self.unsaved.pop_front_if(|_| self.saved_through < through) {
             self.saved_through += 1;
             self.unsaved_bytes[frame.share as usize] -= frame.cost;
@@ -92,6 +102,7 @@ impl Budget {
         }
         if bytes > 0 {
             self.receipt_at = Some(now);
+            self.usual_wait = (7 * self.usual_wait + (now - first_sent_at)) / 8;
             self.saved.note(now, bytes);
         }
     }
@@ -116,11 +127,21 @@ mod tests {
         receipts: VecDeque<(i64, usize)>,
         saved: u64,
         longest_ms: i64,
+        /// Receipts come only so often.
+        receipt_gap_ms: i64,
     }
 
     impl Line {
         fn new() -> Line {
-            Line { budget: Budget::new(), ms: 0, free_at_us: 0, receipts: VecDeque::new(), saved: 0, longest_ms: 0 }
+            Line {
+                budget: Budget::new(),
+                ms: 0,
+                free_at_us: 0,
+                receipts: VecDeque::new(),
+                saved: 0,
+                longest_ms: 0,
+                receipt_gap_ms: 1,
+            }
         }
 
         /// Gives the share of the line that the greedy transfers have used.
@@ -142,7 +163,11 @@ mod tests {
                         let busy_us = ((bytes + PIECE_COST) * 1000 / bytes_per_ms) as i64;
                         self.free_at_us = self.free_at_us.max(self.ms * 1000) + busy_us;
                         let counted = if share == Share::Transfers { bytes } else { 0 };
-                        self.receipts.push_back((self.free_at_us / 1000 + 40, counted));
+                        self.receipts.push_back((
+                            (self.free_at_us / 1000 + 40) / self.receipt_gap_ms * self.receipt_gap_ms
+                                + self.receipt_gap_ms,
+                            counted,
+                        ));
                         self.longest_ms = self.longest_ms.max(self.free_at_us / 1000 - self.ms);
                     }
                 }
@@ -170,6 +195,14 @@ mod tests {
         let mut line = Line::new();
         let used = line.play(20, 2500, 4, true);
         assert!(used > 0.6 && line.longest_ms < 1250, "{used}, {} ms", line.longest_ms);
+    }
+
+    #[test]
+    fn receipts_that_come_in_bursts_neither_overfill_a_line_nor_pass_for_outages() {
+        let mut line = Line { receipt_gap_ms: 1400, ..Line::new() };
+        line.play(30, 60, 4, false);
+        assert!(line.longest_ms < 1250, "{} ms", line.longest_ms);
+        assert!(line.budget.stall_min(MAX_DELAY) > Duration::from_millis(1400));
     }
 
     #[test]

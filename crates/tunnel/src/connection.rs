@@ -12,7 +12,7 @@ use crate::ages::Ages;
 use crate::budget::Share;
 use crate::clock::Time;
 use crate::frame::{ConnectionId, Part};
-use crate::limits::{CREDIT_BYTES_MIN, SILENCE_MARGIN, stall_min};
+use crate::limits::{CREDIT_BYTES_MIN, SILENCE_MARGIN};
 use crate::link::Link;
 use crate::outflow::{Flush, Outflow, Piece};
 use crate::socket::{Input, Socket, VANISHED_AFTER};
@@ -192,7 +192,7 @@ impl Connection {
         ensure!(!is_unopened, "the far tunnel has not opened it within {max_delay:?}");
         let Stage::Open(socket) = &self.stage else { return Ok(()) };
 
-        let (waiting_bytes, stall_min) = (socket.waiting_bytes(), stall_min(max_delay));
+        let (waiting_bytes, stall_min) = (socket.waiting_bytes(), link.stall_min());
         match self.hold.take().or(is_queued.then_some(Hold::Line)) {
             None => self.ages.note_flowing(now, waiting_bytes),
             Some(Hold::Line) => self.ages.note_held(link.worked_at(now), stall_min, waiting_bytes),

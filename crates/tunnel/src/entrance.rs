@@ -1,10 +1,10 @@
 //! Where programs call. A caller ages while it waits in the kernel, as it does while this process is held up.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use rustix::event::PollFlags;
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::time::{sleep, timeout};
 
@@ -14,8 +14,9 @@ use crate::socket::{self, Socket};
 
 pub struct Entrance {
     listener: TcpListener,
-    /// Nobody was waiting then.
-    empty_at: Time,
+    /// For each caller that is known to wait in the kernel, a time before its call.
+    waiting: VecDeque<Time>,
+    looked_at: Time,
 }
 
 pub struct Caller {
@@ -36,7 +37,11 @@ pub async fn bind(address: &str) -> io::Result<TcpSocket> {
 
 impl Entrance {
     pub fn open(socket: TcpSocket) -> io::Result<Entrance> {
-        Ok(Entrance { empty_at: Time::now(), listener: socket.listen(2 * CONNECTIONS_MAX as u32)? })
+        Ok(Entrance {
+            waiting: VecDeque::new(),
+            looked_at: Time::now(),
+            listener: socket.listen(2 * CONNECTIONS_MAX as u32)?,
+        })
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
@@ -45,13 +50,12 @@ impl Entrance {
 
     pub async fn next(&mut self) -> Caller {
         loop {
-            let now = Time::now();
-            if !socket::has_news(&self.listener, PollFlags::IN) {
-                self.empty_at = now;
-            }
+            // Of a listener, the kernel gives the length of its queue there.
+            let (now, count) = (Time::now(), scree_net::tcp_info(&self.listener).tcpi_unacked);
+            self.waiting.resize(count as usize, std::mem::replace(&mut self.looked_at, now));
             let Ok(accepted) = timeout(LOOK_GAP, self.listener.accept()).await else { continue };
             match accepted.and_then(|(stream, _)| Socket::new(stream)) {
-                Ok(socket) => return Caller { socket, since: self.empty_at },
+                Ok(socket) => return Caller { socket, since: self.waiting.pop_front().unwrap_or(self.looked_at) },
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}");
                     sleep(Duration::from_secs(1)).await;

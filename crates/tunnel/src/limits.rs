@@ -39,7 +39,7 @@ pub fn order_wait_max(max_delay: Duration) -> Duration {
     (max_delay / 10).min(Duration::from_millis(200))
 }
 
-/// A longer wait for a sign of progress is an outage, and ages the bytes that are pushed back.
+/// No shorter wait for a sign of progress is an outage, which ages the bytes that are pushed back.
 pub fn stall_min(max_delay: Duration) -> Duration {
     (max_delay / 4).max(3 * LOOK_GAP)
 }

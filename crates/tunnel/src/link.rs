@@ -7,7 +7,6 @@ use scree_api::{Draft, Producer};
 use crate::budget::{Budget, Share};
 use crate::clock::{FarClock, Time};
 use crate::frame::{Body, ConnectionId, Frame, Part, Run};
-use crate::limits::stall_min;
 use crate::lineup::Lineup;
 
 /// In a long outage, more greetings than this would only take memory.
@@ -56,12 +55,16 @@ impl<'a> Link<'a> {
         self.budget.worked_at(now)
     }
 
+    pub fn stall_min(&self) -> Duration {
+        self.budget.stall_min(self.max_delay())
+    }
+
     pub fn note_saved(&mut self, through: u64) {
         self.budget.note_saved(Time::now(), through);
     }
 
     pub fn look(&mut self) {
-        self.lineup.look(self.worked_at(Time::now()), stall_min(self.max_delay()));
+        self.lineup.look(self.worked_at(Time::now()), self.stall_min());
     }
 
     /// What that connection has waiting among the commands. It may send nothing else meanwhile.

@@ -61,12 +61,6 @@ pub fn prepare(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-pub fn has_news(socket: impl AsFd, kind: PollFlags) -> bool {
-    let mut question = [PollFd::new(&socket, kind)];
-    rustix::io::retry_on_intr(|| poll(&mut question, Some(&Timespec::default()))).expect("it does not wait");
-    question[0].revents().contains(kind)
-}
-
 impl Socket {
     pub fn new(stream: tokio::net::TcpStream) -> io::Result<Socket> {
         Ok(Socket { stream: stream.into_std()?, was_cut: false })
@@ -90,9 +84,9 @@ impl Socket {
     /// Of those that [`Socket::input`] has shown. Also tells whether the first was urgent.
     pub fn read(&self, bytes_max: usize) -> io::Result<(Vec<u8>, bool)> {
         // A read stops before an urgent byte, so one that takes it has begun with it.
-        let (mut bytes, had_urgent) = (Vec::with_capacity(bytes_max), has_news(self, PollFlags::PRI));
+        let (mut bytes, had_urgent) = (Vec::with_capacity(bytes_max), self.has_urgent_byte());
         rustix::io::read(&self.stream, spare_capacity(&mut bytes))?;
-        Ok((bytes, had_urgent && !has_news(self, PollFlags::PRI)))
+        Ok((bytes, had_urgent && !self.has_urgent_byte()))
     }
 
     /// 0 if the program pushes back. After an error it must not be called again.
@@ -127,6 +121,12 @@ impl Socket {
     /// Any other end of a socket is a reset, also that of the process.
     pub fn close_cleanly(self) {
         sockopt::set_socket_linger(&self.stream, None).ok();
+    }
+
+    fn has_urgent_byte(&self) -> bool {
+        let mut question = [PollFd::new(&self.stream, PollFlags::PRI)];
+        rustix::io::retry_on_intr(|| poll(&mut question, Some(&Timespec::default()))).expect("it does not wait");
+        question[0].revents().contains(PollFlags::PRI)
     }
 }
 
