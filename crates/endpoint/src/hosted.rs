@@ -122,7 +122,7 @@ impl Service {
 
     fn take(&self, Identity { charter, key, .. }: &Identity, is_retired: bool) {
         with_driver!(self, driver => driver.drive(|role, _| {
-            role.leadership.is_retired = is_retired;
+            role.leadership.set_retired(is_retired);
             if !is_retired {
                 role.leadership.seated.reload(charter, key.clone());
             }

@@ -18,9 +18,11 @@ pub struct Leadership<E> {
     /// When a call was last refused for lack of a bookmark or a mark.
     pub plain_refused_at: Option<scree_base::Instant>,
     /// Its key has been withdrawn, so nothing that it told a client would hold. That can be undone.
-    pub is_retired: bool,
+    is_retired: bool,
     /// Another member leads the site, and so has the way into the mesh and the clients.
-    pub is_aside: bool,
+    is_aside: bool,
+    /// The site has let its clients in. Until then the stream is only being opened.
+    is_hosted: bool,
     /// For the log, unless it is `main`.
     pub stream: Option<String>,
     node: NodeId,
@@ -36,6 +38,8 @@ pub struct Leadership<E> {
 pub struct Lead {
     /// While it leads.
     pub term: Option<u64>,
+    /// Rises whenever `term` changes, which can come back to what it was.
+    pub period: u64,
     /// It leads, and has caught up. A later failure of the disk, or a stop, shows only from the next report on.
     pub is_running: bool,
     /// The same, but for a disk that is full or failing. Only its readers can cure a full one.
@@ -51,6 +55,7 @@ impl<E: Machine> Leadership<E> {
             plain_refused_at: None,
             is_retired: false,
             is_aside: false,
+            is_hosted: false,
             stream: None,
             node,
             peers,
@@ -62,6 +67,17 @@ impl<E: Machine> Leadership<E> {
 
     pub fn subscribe(&self) -> watch::Receiver<Lead> {
         self.lead.subscribe()
+    }
+
+    /// The site calls it first as it takes the stream in.
+    pub fn set_retired(&mut self, is_retired: bool) {
+        (self.is_retired, self.is_hosted) = (is_retired, true);
+        self.tell_machine();
+    }
+
+    pub fn set_aside(&mut self, is_aside: bool) {
+        self.is_aside = is_aside;
+        self.tell_machine();
     }
 
     /// Each term has a new one, which knows nothing of the calls of the last.
@@ -113,7 +129,7 @@ impl<E: Machine> Leadership<E> {
             before.term.inspect(|term| tracing::info!(term, stream = self.stream, "stepped down"));
             term.inspect(|term| tracing::info!(term, stream = self.stream, "leading"));
             self.reads.clear();
-            self.lead.send_replace(Lead { term, ..Lead::default() });
+            self.lead.send_replace(Lead { term, period: before.period + 1, ..Lead::default() });
         }
         if term.is_some() && !self.lead.borrow().is_running {
             self.report();
@@ -125,6 +141,10 @@ impl<E: Machine> Leadership<E> {
             self.asked.notify_one();
         }
         term != before.term
+    }
+
+    fn tell_machine(&mut self) {
+        self.seated.set_served(self.is_hosted && !self.is_retired && !self.is_aside);
     }
 
     fn served_term(&self) -> Option<u64> {

@@ -171,7 +171,7 @@ impl<R: Role> Parts<R> {
         let mut own = self.driver.inspect(|role, _| role.leadership().subscribe());
         loop {
             let leads_site = *site.borrow_and_update();
-            self.driver.drive(|role, _| role.leadership().is_aside = !leads_site);
+            self.driver.drive(|role, _| role.leadership().set_aside(!leads_site));
             if leads_site && own.borrow_and_update().term.is_none() {
                 self.claim();
                 sleep(CLAIM_GAP).await;

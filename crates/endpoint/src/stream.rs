@@ -65,7 +65,7 @@ impl<R: Role> Stream<R> {
         flush::start(endpoint.data.clone(), store.log().clone())?;
         let mut leadership = Leadership::new(config.node, seated, site.peers.clone());
         leadership.stream = endpoint.stream.declaration.as_ref().map(|it| it.name.clone());
-        leadership.is_aside = site.roster.is_some() && leadership.stream.is_some();
+        leadership.set_aside(site.roster.is_some() && leadership.stream.is_some());
         let role = R::new(leadership, &endpoint.stream);
         let driver = Driver::start(role, &store, (site.mesh_endpoint.clone(), site.port), site.clock)?;
         if let Some((anchor, driver)) = upgraded_anchor.zip(Some(driver.clone())) {

@@ -1,10 +1,10 @@
-//! Ties a client's call to the term in which it began.
+//! Ties a client's call to the period of service in which it began.
 
 use std::time::Duration;
 
 use tokio::sync::watch;
 
-use super::call_error::CallError;
+use super::call_error::{CallError, Cause};
 use super::driver::{Driver, Role};
 use super::leadership::{Lead, stepped_down};
 
@@ -14,16 +14,21 @@ const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Term {
     pub number: u64,
+    period: u64,
     lead: watch::Receiver<Lead>,
 }
 
 impl Term {
     /// Fails at a member that does not lead.
     pub fn current(driver: &Driver<impl Role>) -> Result<Term, CallError> {
-        driver.inspect(|role, _| Ok(Term { number: role.leadership().term()?, lead: role.leadership().subscribe() }))
+        driver.inspect(|role, _| {
+            let (number, lead) = (role.leadership().term()?, role.leadership().subscribe());
+            let period = lead.borrow().period;
+            Ok(Term { number, period, lead })
+        })
     }
 
-    /// Such a term never ends, and needs no confirming.
+    /// Such a term needs no confirming.
     pub fn is_of_lone_end(&self) -> bool {
         self.number == 0
     }
@@ -39,13 +44,13 @@ impl Term {
 
     /// Gives a new leader a moment to hear from the far end.
     pub async fn await_catch_up(&mut self) {
-        let is_over = |lead: &Lead| lead.is_running || lead.term != Some(self.number);
+        let is_over = |lead: &Lead| lead.is_running || lead.period != self.period;
         tokio::time::timeout(CATCH_UP_WAIT_MAX, self.lead.wait_for(is_over)).await.ok();
     }
 
     /// Gives the error for its calls.
     pub async fn await_end(mut self) -> CallError {
-        self.lead.wait_for(|lead| lead.term != Some(self.number)).await.ok();
-        stepped_down()
+        self.lead.wait_for(|lead| lead.period != self.period).await.ok();
+        if self.is_of_lone_end() { Cause::Unavailable.with("this machine has been retired") } else { stepped_down() }
     }
 }

@@ -1,7 +1,6 @@
 //! What the two ends have in common, for whoever runs them.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
@@ -39,8 +38,8 @@ pub trait Endpoint {
     /// Panics if the state breaks a rule that holds between any two inputs. Only simulators call it, after every step.
     fn check_invariants(&self) {}
 
-    /// For how long the mesh has not heard the far end. It holds until the next call.
-    fn set_far_silence(&mut self, _silence: Duration) {}
+    /// Whether this process lets clients reach the stream. It holds until the next call, and before the first it does not.
+    fn set_served(&mut self, _is_served: bool) {}
 
     /// The same for whether a probe of this end's disk fails or hangs. A full disk does neither.
     fn set_disk_dead(&mut self, _is_dead: bool) {}

@@ -141,8 +141,13 @@ pub const GRACE_MAX: Duration = Duration::from_secs(60);
 pub const AGE_STAMPS: usize = 250;
 /// So many names stay refused although the settings no longer list them, which may be a mistake.
 pub const UNLISTED_REFUSALS_MAX: usize = 64;
-/// A sender's log does not age while the receiver has been silent for longer.
-pub const AGEING_SILENCE_MAX: Duration = Duration::from_millis(1500);
+/// The sender asks whether the receiver serves this many times in `keep_seconds`, but with a gap between these two. Each
+/// question wakes an idle stream's flow.
+pub const ATTENDANCE_SHARE: u32 = 64;
+pub const ATTENDANCE_GAP_MIN: Duration = Duration::from_millis(250);
+pub const ATTENDANCE_GAP_MAX: Duration = Duration::from_secs(30);
+/// So much of the wait for an answer counts as served, if the answer says so.
+pub const ATTENDANCE_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// The most that the log ages from one tending to the next, in case even the monotonic clock leaps.
 pub const AGE_STEP_MAX: Duration = Duration::from_secs(10);
 /// A crash forgets at most one part in this many of the incarnation's running time, and at most `AGES_PERIOD_MAX`.

@@ -10,7 +10,10 @@ use serde::Serialize;
 
 use crate::Role;
 use crate::Settings;
-use crate::limits::{OPEN_AGE_MAX, OPEN_AGE_MIN, OPEN_SHARE};
+use crate::limits::{
+    ATTENDANCE_GAP_MAX, ATTENDANCE_GAP_MIN, ATTENDANCE_ROUND_TRIP, ATTENDANCE_SHARE, OPEN_AGE_MAX, OPEN_AGE_MIN,
+    OPEN_SHARE,
+};
 
 /// What the backfiller remembers from one start to the next.
 #[derive(Clone, Debug, Default)]
@@ -98,6 +101,17 @@ impl Limits {
         let by_size = self.keep_bytes().filter(|&keep| bytes >= keep / u64::from(OPEN_SHARE)).map(|_| OPEN_AGE_MIN);
         let by_age = self.keep_age().map(|keep| keep / OPEN_SHARE);
         by_size.or(by_age).unwrap_or(OPEN_AGE_MAX).clamp(OPEN_AGE_MIN, OPEN_AGE_MAX)
+    }
+
+    /// How often the sender asks whether the receiver serves, if either end has a limit of age.
+    pub fn attendance_gap(self, other: Limits) -> Option<Duration> {
+        let keep = self.keep_age().into_iter().chain(other.keep_age()).min()?;
+        Some((keep / ATTENDANCE_SHARE).clamp(ATTENDANCE_GAP_MIN, ATTENDANCE_GAP_MAX))
+    }
+
+    /// How far the sender's ages lag at most, since it earns their time before it spends that.
+    pub fn ageing_lag(self, other: Limits) -> Option<Duration> {
+        self.attendance_gap(other).map(|gap| gap + ATTENDANCE_ROUND_TRIP)
     }
 
     /// How far named readers let this end prune.

@@ -91,8 +91,6 @@ pub struct Process<E> {
     repeat_at: Instant,
     /// The far end's last status. A mesh endpoint passes on only changes.
     heard: Option<Bytes>,
-    /// When anything last came from the far end, or else its own first step.
-    heard_at: Option<Instant>,
     workers: [(Worker, Stage); 2],
 }
 
@@ -130,7 +128,8 @@ impl<E: Role> Host<E> {
         let disks: Disks = [Arc::new(self.disk.clone()), Arc::new(self.anchor.clone())];
         let keep_bytes = self.keeps_nothing.then_some(0).or(settings.keep_bytes);
         let settings = Settings { keep_bytes, ..settings.clone() };
-        let (endpoint, store) = E::start(disks, self.own_keys.as_ref().unwrap_or(keys), settings, dice.random())?;
+        let (mut endpoint, store) = E::start(disks, self.own_keys.as_ref().unwrap_or(keys), settings, dice.random())?;
+        endpoint.set_served(true);
         let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];
         let (inbox, asker, repeat_at) = (Vec::new(), Asker::default(), Instant::START);
         self.process = Some(Process {
@@ -143,7 +142,6 @@ impl<E: Role> Host<E> {
             asker,
             repeat_at,
             heard: None,
-            heard_at: None,
             workers,
         });
         Ok(())
@@ -231,8 +229,6 @@ impl<E: Role> Host<E> {
 
 impl<E: Endpoint> Process<E> {
     fn take_inputs(&mut self, now: Instant) {
-        self.heard_at.take_if(|_| !self.inbox.is_empty());
-        self.endpoint.set_far_silence(now - *self.heard_at.get_or_insert(now));
         for parcel in std::mem::take(&mut self.inbox) {
             match parcel {
                 Parcel::Item(item) => self.endpoint.handle_item(now, item),

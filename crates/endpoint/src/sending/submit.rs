@@ -225,7 +225,7 @@ impl Call {
     ) -> Result<Call, CallError> {
         let term = Term::current(&driver)?;
         Ok(Call {
-            term_end: (!term.is_of_lone_end()).then(|| term.clone().await_end().boxed()),
+            term_end: Some(term.clone().await_end().boxed()),
             term,
             unconfirmed: None,
             driver,

@@ -336,12 +336,8 @@ impl<R: Role> Watch<R> {
         let mut waits = Waits::default();
         self.driver.inspect(|role, _| role.gauge().map(|gauge| gauge.swap_waits(&mut waits)));
         self.note_committed();
-        let silence = survey.as_ref().and_then(|survey| Duration::try_from_secs_f32(survey.silence_s).ok());
         let is_disk_dead = self.fitness() == scree_group::Fitness::Unwritable;
-        self.driver.drive(|role, _| {
-            role.machine().set_far_silence(silence.unwrap_or(Duration::MAX));
-            role.machine().set_disk_dead(is_disk_dead);
-        });
+        self.driver.drive(|role, _| role.machine().set_disk_dead(is_disk_dead));
         let (report, window) = self.read_stream();
         let mut samples = self.samples();
         let is_delivered = survey.as_ref().is_some_and(findings::is_all_delivered);

@@ -61,8 +61,8 @@ pub struct Backfiller {
     bypass: Bypass,
     /// For the next tending.
     far_ages: Option<Vec<Age>>,
-    /// No reader can be served, so nothing ages.
-    pub is_receiver_away: bool,
+    /// See [`Tend::ageing_since`].
+    ageing_since: Option<Instant>,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
@@ -148,7 +148,7 @@ impl Backfiller {
             is_cramped: false,
             bypass: Bypass::default(),
             far_ages: None,
-            is_receiver_away: false,
+            ageing_since: None,
             surveyed_through: 0,
             holes,
             unreadable: Spans::default(),
@@ -221,6 +221,15 @@ impl Backfiller {
     /// Ends the session, and all pruning until the logs are found to agree again.
     pub fn end_agreement(&mut self) {
         (self.exchange, self.may_prune) = (None, false);
+    }
+
+    /// Messages age only while this stream's own evidence shows that a reader could read them.
+    pub fn set_ageing(&mut self, now: Instant, is_ageing: bool) {
+        self.ageing_since = is_ageing.then(|| self.ageing_since.unwrap_or(now));
+    }
+
+    pub fn is_ageing(&self) -> bool {
+        self.ageing_since.is_some()
     }
 
     pub fn note_appended(&mut self, bytes: usize) {
@@ -642,7 +651,7 @@ impl Backfiller {
             consent,
             is_filling,
             far_ages,
-            is_receiver_away: self.is_receiver_away,
+            ageing_since: self.ageing_since,
             lends_room,
             denied: denied.unwrap_or_default(),
         };

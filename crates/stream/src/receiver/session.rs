@@ -371,7 +371,7 @@ impl Receiver {
             echo: Echo { senders: session_state.asked, receivers: self.readers.asked },
             confirmed: self.backfiller.confirmed,
             limits: self.backfiller.receivers_limits,
-            holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting || self.is_disk_dead,
+            holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting || !self.can_be_read(),
             remark: self
                 .backfiller
                 .stop()

@@ -12,7 +12,6 @@ mod reign;
 mod replica;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
@@ -209,8 +208,8 @@ impl<E: Machine> Endpoint for Seated<E> {
         self.endpoint_mut().reload(charter, key);
     }
 
-    fn set_far_silence(&mut self, silence: Duration) {
-        self.endpoint_mut().set_far_silence(silence);
+    fn set_served(&mut self, is_served: bool) {
+        self.endpoint_mut().set_served(is_served);
     }
 
     fn set_disk_dead(&mut self, is_dead: bool) {

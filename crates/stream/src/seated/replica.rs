@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -54,6 +53,8 @@ pub struct Replica<E> {
     pub first_recovery_epoch: Option<u32>,
     /// What the process has found of the disk, outside those jobs.
     pub fitness: Fitness,
+    /// For each term's machine.
+    is_served: bool,
     /// They go ahead of the machine's.
     calls: VecDeque<MeshCall>,
     /// Of the last input.
@@ -119,6 +120,7 @@ impl<E: Machine> Replica<E> {
             tending_ticks: None,
             first_recovery_epoch: None,
             fitness: Fitness::Fit,
+            is_served: false,
             calls: VecDeque::new(),
             now,
             identity,
@@ -250,6 +252,7 @@ impl<E: Machine> Replica<E> {
         });
         let forgotten_drain = Drain::forgotten(self.applied.notes.drain, recollection, self.was_drained);
         self.role = Some(Role::Leader(Reign::new(term, machine, forgotten_drain).into()));
+        self.set_served(self.is_served);
         self.calls.push_back(MeshCall::Lead(term));
     }
 
@@ -311,7 +314,7 @@ impl<E: Machine> Replica<E> {
         let state = SoftState {
             term,
             saved_position,
-            is_receiver_away: self.backfiller().is_receiver_away,
+            is_receiver_away: !self.backfiller().is_ageing(),
             lacks_headroom: self.headroom.is_lacking,
             farewell: self.farewell.clone(),
             anchored: self.anchored,
@@ -338,15 +341,15 @@ impl<E: Machine> Replica<E> {
     }
 
     /// A follower's ages count once it leads.
-    fn follow_silence(&mut self) {
+    fn follow_ageing(&mut self, now: Instant) {
         if let Some(Role::Follower(backfiller)) = &mut self.role {
             let leaders = self.member.leader().and_then(|it| decode::<SoftState>(self.member.soft_state(it)).ok());
-            backfiller.is_receiver_away = leaders.is_none_or(|it| it.is_receiver_away);
+            backfiller.set_ageing(now, leaders.is_some_and(|it| !it.is_receiver_away));
         }
     }
 
     fn tick(&mut self, now: Instant) {
-        self.follow_silence();
+        self.follow_ageing(now);
         self.review_fitness();
         self.review_headroom(now);
         self.renew_soft_state();
@@ -497,8 +500,9 @@ impl<E: Machine> Endpoint for Replica<E> {
         self.identity.reload(charter, key);
     }
 
-    fn set_far_silence(&mut self, silence: Duration) {
-        self.reign_mut().into_iter().for_each(|reign| reign.machine.set_far_silence(silence));
+    fn set_served(&mut self, is_served: bool) {
+        self.is_served = is_served;
+        self.reign_mut().into_iter().for_each(|reign| reign.machine.set_served(is_served));
     }
 
     fn set_disk_dead(&mut self, is_dead: bool) {

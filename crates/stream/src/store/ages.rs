@@ -1,4 +1,5 @@
-//! How long ago each position was saved, by the time that this end has run, or the one that has backfilled it.
+//! How long ago each position was saved, by the time in which readers were served, as this end or the one that has
+//! backfilled it has counted that.
 //!
 //! Neither the wall clock nor a file's date counts, since one wrong reading would delete for good. Every error here
 //! makes a message seem younger than it is: time spent down, a stamp that was merged, an old or a lost register.
@@ -21,6 +22,8 @@ const NAME: &str = "ages";
 pub struct Ages {
     kept: Kept<Timeline>,
     timeline: Timeline,
+    /// By this incarnation's own time, served or not.
+    since_start: Timeline,
     /// The running time at this start.
     start_ms: u64,
     /// How far the folder went then. The far end knows no better how old that is here.
@@ -48,28 +51,33 @@ impl Ages {
     pub fn open(disk: Arc<dyn Disk>, saved: u64) -> io::Result<Ages> {
         let kept = Kept::open_or_discard(disk, NAME)?;
         let timeline: Timeline = kept.get().cloned().unwrap_or_default();
-        let mut ages =
-            Ages { kept, start_ms: timeline.running_ms, found_through: saved, timeline, counted_until: None };
+        let (start_ms, since_start) = (timeline.running_ms, Timeline::default());
+        let mut ages = Ages { kept, start_ms, found_through: saved, timeline, since_start, counted_until: None };
         ages.cut_after(saved);
         Ok(ages)
     }
 
     pub fn cut_after(&mut self, position: u64) {
         self.found_through = self.found_through.min(position);
-        self.timeline.stamps.iter_mut().for_each(|stamp| stamp.position = stamp.position.min(position));
+        self.timeline
+            .stamps
+            .iter_mut()
+            .chain(&mut self.since_start.stamps)
+            .for_each(|stamp| stamp.position = stamp.position.min(position));
     }
 
-    /// Leaves out the time since the last advance.
-    pub fn pause(&mut self) {
-        self.counted_until = None;
-    }
-
-    /// `keep` is the age that is to be told most finely.
-    pub fn advance(&mut self, now: Instant, saved: u64, keep: Duration) {
-        let since = self.counted_until.replace(now).unwrap_or(now);
-        let step = millis(now.since_start()).saturating_sub(millis(since.since_start())).min(millis(AGE_STEP_MAX));
-        self.timeline.running_ms = self.timeline.running_ms.saturating_add(step);
-        self.timeline.stamp(saved, millis(keep));
+    /// Counts the time since the last call, as far as it lies after `ageing_since`. `keep` is the age that is to be told
+    /// most finely. Up to `lag` of what later calls count may have passed already, and is not of the newest positions.
+    pub fn advance(&mut self, now: Instant, ageing_since: Option<Instant>, saved: u64, keep: Duration, lag: Duration) {
+        let last = self.counted_until.replace(now).unwrap_or(now);
+        let step = |since: Instant| {
+            millis(now.since_start()).saturating_sub(millis(since.since_start())).min(millis(AGE_STEP_MAX))
+        };
+        let aged_ms = ageing_since.map_or(0, |since| step(since.max(last)));
+        self.timeline.running_ms = self.timeline.running_ms.saturating_add(aged_ms);
+        self.timeline.stamp_at(self.timeline.running_ms.saturating_add(millis(lag)), saved, millis(keep));
+        self.since_start.running_ms += step(last);
+        self.since_start.stamp(saved, 0);
     }
 
     pub fn list(&self) -> Vec<Age> {
@@ -100,6 +108,11 @@ impl Ages {
     /// All up to this position was saved at least `age` ago.
     pub fn older_than(&self, age: Duration) -> u64 {
         self.timeline.older_than(millis(age))
+    }
+
+    /// The same, but also by time in which nobody was served. Nothing may be deleted for that.
+    pub fn stored_longer_than(&self, time: Duration) -> u64 {
+        self.older_than(time).max(self.since_start.older_than(millis(time)))
     }
 
     /// Writes often after a start and seldom later, so that even a short incarnation adds most of its time.

@@ -186,10 +186,9 @@ impl Chores {
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
         let keep_age = self.limits.keep_age().unwrap_or_default();
-        if tend.is_receiver_away {
-            self.ages.pause();
-        }
-        self.ages.advance(tend.now, needless, keep_age);
+        let receivers_limits = tend.consent.map(|it| it.receivers_limits).unwrap_or_default();
+        let lag = self.limits.ageing_lag(receivers_limits).filter(|_| self.role == Role::Sender).unwrap_or_default();
+        self.ages.advance(tend.now, tend.ageing_since, needless, keep_age, lag);
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, &self.log.held(), needless, keep_age));
         let Retention { watermarks, confirmations, .. } = &tend.retention;
         // One that was displaced while it was cut off still counts as agreed.
@@ -278,7 +277,7 @@ impl Chores {
 
     /// Only a sealed segment is pruned or has parity, and a slow stream takes months to fill one.
     fn finish_old_segment(&self, store: &Store) -> io::Result<()> {
-        let is_due = |span: Span, bytes| span.first <= self.ages.older_than(self.limits.open_age_max(bytes));
+        let is_due = |span: Span, bytes| span.first <= self.ages.stored_longer_than(self.limits.open_age_max(bytes));
         match &store.0.head {
             Head::Lone(lone) => lone.finish_segment_if(&is_due),
             Head::Member(member) => member.group.finish_segment_if(&is_due),
