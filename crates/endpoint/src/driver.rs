@@ -90,27 +90,30 @@ struct State<R> {
 }
 
 impl<R: Driven> Driver<R> {
-    /// Its threads last as long as the process.
-    pub fn start(
+    /// What it is fed waits for its threads, which the function that it gives starts. They last as long as the process.
+    pub fn new(
         role: R,
         store: &Store,
         (mesh_endpoint, port): (Handle<MeshEndpoint>, Port),
         clock: Clock,
-    ) -> io::Result<Arc<Driver<R>>> {
+    ) -> (Arc<Driver<R>>, impl FnOnce() -> io::Result<()> + use<R>) {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
         let (news, arrivals) = mpsc::channel();
         let workers = [(Worker::Commit, commit), (Worker::Background, background)];
         let state = Mutex::new(State { role, timer_due: None, jobs_since: [None; 2], echo: None });
         let (packet_gap_us, reads_since) = Default::default();
         let driver = Arc::new(Driver { state, workers, news, mesh_endpoint, port, packet_gap_us, clock, reads_since });
-        for (index, (name, jobs)) in [("commit", commit_jobs), ("background", background_jobs)].into_iter().enumerate()
-        {
-            let (driver, store) = (driver.clone(), store.clone());
-            thread::Builder::new().name(name.into()).spawn(move || driver.run_worker(index, &store, &jobs))?;
-        }
-        let fed = driver.clone();
-        thread::Builder::new().name("news".into()).spawn(move || fed.run_news(&arrivals))?;
-        Ok(driver)
+        let (fed, store) = (driver.clone(), store.clone());
+        let start = move || {
+            for (index, (name, jobs)) in
+                [("commit", commit_jobs), ("background", background_jobs)].into_iter().enumerate()
+            {
+                let (driver, store) = (fed.clone(), store.clone());
+                thread::Builder::new().name(name.into()).spawn(move || driver.run_worker(index, &store, &jobs))?;
+            }
+            thread::Builder::new().name("news".into()).spawn(move || fed.run_news(&arrivals)).map(drop)
+        };
+        (driver, start)
     }
 
     /// Feeds the machine, then carries out whatever it asks for.

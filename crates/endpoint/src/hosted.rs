@@ -26,6 +26,8 @@ use crate::watch::{Claim, Watched};
 
 /// Within the time that `scree drain` waits for an answer.
 const ORDER_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A stream that has had no leader for longer lacks a majority, and no member is the abler for having it.
+const ELECTION_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub struct Hosted {
     /// `main` is first.
@@ -45,6 +47,10 @@ pub struct Slot {
     open: OnceLock<Open>,
     /// Why it is not open yet.
     obstacle: Mutex<String>,
+    /// The far end's last, until it is open. The mesh passes on only changes.
+    missed_status: Mutex<Option<Input>>,
+    /// When its group was last seen to have a leader.
+    led_at: Mutex<Option<Instant>>,
 }
 
 pub struct Open {
@@ -219,14 +225,9 @@ impl Hosted {
         self.leads_site.subscribe()
     }
 
-    /// How well this member could lead the further streams, as a sum over them. A stream counts for nothing unless it is
-    /// open, current and writable here.
+    /// How well this member could lead the further streams, as a sum over them.
     pub fn ability(&self) -> u32 {
-        let of_member = |it: &Member| {
-            let is_current = it.report().members[it.seat()].standing == scree_group::Standing::Current;
-            if is_current { it.fitness() as u32 } else { 0 }
-        };
-        self.further().filter_map(|open| open.service.with_member(of_member)).sum()
+        self.slots[1..].iter().filter_map(Slot::ability).sum()
     }
 
     /// Whether this member leads some further stream's group, with or without the site.
@@ -263,17 +264,24 @@ impl Hosted {
         }
     }
 
-    /// Returns at once. To a stream that is not open yet, what it misses is like any gap.
+    /// Returns at once. A stream that is not open yet gets the last status once it is, and misses items as in any gap.
     pub fn deliver(&self, carrier: &Carrier, number: usize, inputs: Vec<Input>, packet_gap: Duration) {
         // First, so that no answer of the far site is judged by an older count.
         if number == 0 {
             self.known.set_far_count(carrier.far_streams());
         }
-        if let Some(open) = self.slots[self.numbered[number]].open.get() {
-            with_driver!(&open.service, driver => {
+        let slot = &self.slots[self.numbered[number]];
+        // It may be admitted between the two looks, but not while that is locked.
+        let mut missed = slot.open.get().is_none().then(|| slot.missed_status());
+        match (slot.open.get(), &mut missed) {
+            (Some(open), _) => with_driver!(&open.service, driver => {
                 driver.set_packet_gap(packet_gap);
                 driver.handle_events(inputs);
-            });
+            }),
+            (None, missed) => {
+                let last = inputs.into_iter().rfind(|input| matches!(input, Input::Status(_)));
+                missed.as_mut().zip(last).into_iter().for_each(|(missed, last)| **missed = Some(last));
+            }
         }
     }
 
@@ -335,6 +343,8 @@ impl Hosted {
         if let Err(error) = open.service.take_roster(&standing) {
             tracing::error!("{error}");
         }
+        let mut missed = self.slots[slot].missed_status();
+        with_driver!(&open.service, driver => driver.handle_events(Vec::from_iter(missed.take())));
         assert!(self.slots[slot].open.set(open).is_ok(), "a stream opens once");
     }
 
@@ -393,7 +403,9 @@ impl Planned {
 
 impl Slot {
     fn new(name: &str) -> Slot {
-        Slot { name: name.to_owned(), open: OnceLock::new(), obstacle: Mutex::new("its log is being read".to_owned()) }
+        let (obstacle, (open, missed_status, led_at)) =
+            (Mutex::new("its log is being read".to_owned()), Default::default());
+        Slot { name: name.to_owned(), open, obstacle, missed_status, led_at }
     }
 
     pub fn served(&self) -> Result<&Open, CallError> {
@@ -410,6 +422,21 @@ impl Slot {
     fn other_site(&self, verb: &str) -> CallError {
         let remedy = "so this call needs the address of the other endpoint";
         Cause::Refused.with(format!("this site {verb} the stream {}, {remedy}", self.name))
+    }
+
+    /// It counts for nothing unless it is open, current and writable here, and some member can lead it.
+    fn ability(&self) -> Option<u32> {
+        let (is_led, fitness) = self.open.get()?.service.with_member(|it| {
+            let is_current = it.report().members[it.seat()].standing == scree_group::Standing::Current;
+            (it.leader().is_some(), is_current.then(|| it.fitness() as u32))
+        })?;
+        let mut led_at = self.led_at.lock().expect("nothing panics under this lock");
+        *led_at = is_led.then(Instant::now).or(*led_at);
+        fitness.filter(|_| led_at.is_some_and(|at| at.elapsed() < ELECTION_WAIT_MAX))
+    }
+
+    fn missed_status(&self) -> MutexGuard<'_, Option<Input>> {
+        self.missed_status.lock().expect("nothing panics under this lock")
     }
 
     fn obstacle(&self) -> MutexGuard<'_, String> {

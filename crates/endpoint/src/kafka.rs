@@ -43,7 +43,7 @@ pub struct Gate {
     pub budget: Arc<Budget>,
 }
 
-/// It is taken before the stream is opened, which cannot be undone.
+/// It is taken before the stream is opened.
 pub struct Port {
     threads: Threads,
     front_end: oneshot::Sender<Kafka>,
@@ -88,9 +88,11 @@ impl Kafka {
                 FrontEnd::at_sender(settings, host, disk).context("cannot read which Kafka producers have failed")?
             }
             Some(service) => {
-                // Kafka's clients give a search by time only so long.
+                let front_end =
+                    FrontEnd::at_receiver(settings, host, disk).context("cannot read the consumer groups' offsets")?;
+                // Kafka's clients give a search by time only so long. Nothing may fail once its thread has the log.
                 service.timeline().context("cannot start the index of times")?;
-                FrontEnd::at_receiver(settings, host, disk).context("cannot read the consumer groups' offsets")?
+                front_end
             }
         });
         if let Some(coordinator) = front_end.coordinator().cloned() {

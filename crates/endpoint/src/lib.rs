@@ -45,7 +45,8 @@ pub use self::folders::data::{
     anchor_path, check_data, lock_anchor, lock_data, lock_folders, lock_members_anchor, lock_members_folders,
     lock_used_anchor, make_units_anchor,
 };
-pub use self::folders::rehearsal::{rehearse_start, starts_as_member};
+pub use self::folders::growth::starts_as_member;
+pub use self::folders::rehearsal::rehearse_start;
 pub use self::folders::shown_stop::last_shown_stop;
 use self::hosted::Hosted;
 use self::kafka::Gate;

@@ -4,10 +4,11 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Error, Result};
+use anyhow::{Context, Error, Result};
 use axum::Router;
 use scree_log::Disk;
 use scree_net::Clock;
+use scree_node::membership::serials::OldCharter;
 use scree_node::process::{self, advice_for};
 use scree_node::{Config, reload};
 use scree_stream::{MAIN, Receiver, Sender};
@@ -19,11 +20,12 @@ use crate::admin::{self, Admin};
 use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
-use crate::folders::rehearsal::retire_former_anchor;
+use crate::folders::growth::retire_former_anchor;
+use crate::folders::rehearsal::cannot_grow;
 use crate::folders::room::Floor;
 use crate::folders::streams::keep_usual_folders;
 use crate::hosted::{Hosted, Open, Planned, Service, Slot};
-use crate::kafka::{Gate, Kafka};
+use crate::kafka::{Gate, Kafka, Port};
 use crate::member::{self, Parts};
 use crate::papers::Papers;
 use crate::site::fence;
@@ -58,11 +60,16 @@ type Disks = [Arc<dyn Disk>; 2];
 /// Is dropped once a stream has opened, or has failed for the first time.
 type Untried = Option<mpsc::Sender<()>>;
 
+/// The stream's threads have begun, and keep its folders. So it cannot be tried again.
+#[derive(Debug, thiserror::Error)]
+#[error("the stream has begun to run and cannot go on, so this endpoint ends")]
+struct Halfway;
+
 impl Opener {
     /// Fails only at a site that has nothing but `main`, and cannot open that.
     pub fn start(self, streams: Vec<Planned>) -> Result<()> {
         if !self.hosted.has_several() {
-            return self.open(&streams[0], &mut None);
+            return self.open(&streams[0]);
         }
         let (opener, began_at) = (Arc::new(self), Instant::now());
         let (untried, all_tried): (Vec<_>, Vec<_>) = FIRST_TRY_WAITS_MAX.iter().map(|_| mpsc::channel()).unzip();
@@ -77,12 +84,12 @@ impl Opener {
         Ok(())
     }
 
-    fn keep_trying(&self, stream: &Planned, mut untried: Untried) {
+    fn keep_trying(&self, stream: &Planned, untried: Untried) {
         let slot = &self.hosted.slots()[stream.slot];
         let span = if stream.slot == 0 { Span::none() } else { tracing::info_span!("stream", name = slot.name) };
         match &self.premises.folders {
             Err(error) if stream.slot == 0 => self.await_premises(slot, error, untried),
-            _ => insist(slot, &mut untried, |untried| span.in_scope(|| self.open(stream, untried))),
+            _ => insist(slot, untried, || span.in_scope(|| self.open(stream))),
         }
     }
 
@@ -91,7 +98,7 @@ impl Opener {
         main.note_obstacle(format!("{error:#}"));
         drop(untried);
         thread::sleep(RETRY_GAP_MIN);
-        insist(main, &mut None, |_| {
+        insist(main, None, || {
             let tenant = Tenant { identity: self.hosted.identity(), ..self.tenant.clone() };
             let [disk, anchor] = (self.lock_folders)(&tenant.config)?;
             tenant.open_on([disk.clone(), anchor])?;
@@ -101,19 +108,19 @@ impl Opener {
         })
     }
 
-    fn open(&self, stream: &Planned, untried: &mut Untried) -> Result<()> {
+    fn open(&self, stream: &Planned) -> Result<()> {
         let config = &stream.config()?;
         match config.role()? {
-            scree_stream::Role::Sender => self.open_as(stream, config, untried, Sender::open, Service::sending),
-            scree_stream::Role::Receiver => self.open_as(stream, config, untried, Receiver::open, Service::receiving),
+            scree_stream::Role::Sender => self.open_as(stream, config, Sender::open, Service::sending),
+            scree_stream::Role::Receiver => self.open_as(stream, config, Receiver::open, Service::receiving),
         }
     }
 
+    /// All that a disk can make fail comes before the first thread, so a try that fails leaves nothing behind.
     fn open_as<R: Role>(
         &self,
         Planned { slot, port, stream: listed, .. }: &Planned,
         config: &Config,
-        untried: &mut Untried,
         open_lone: OpenLone<R::End>,
         service: fn(&Stream<R>, &Site) -> Service,
     ) -> Result<()> {
@@ -121,36 +128,53 @@ impl Opener {
         let declared = config.endpoint()?.stream.declaration.as_ref();
         let peers = self.tenant.peers.clone().map(|mains| declared.map_or(mains.clone(), |it| mains.of_stream(it.id)));
         let roster = if peers.is_some() { config.group(&identity.charter)? } else { None };
-        roster.iter().try_for_each(|_| retire_former_anchor(config, identity, &*disk, &*anchor))?;
+        roster.iter().try_for_each(|_| retire_former_anchor(listed, identity, &*disk, anchor.clone()))?;
         let (mesh_endpoint, papers) = (self.tenant.mesh_endpoint.clone(), &papers);
         let site = Site { config, identity, papers, mesh_endpoint, port: *port, clock: self.clock, peers, roster };
         let kafka_port = self.gate.listen(config)?;
-        let stream = Stream::<R>::start(&site, [disk, anchor], open_lone)?;
-        if !listed.is_main() {
-            keep_usual_folders(listed.clone())?;
-        }
-        floor.map(|floor| self.runtime.spawn(review(floor, stream.driver.clone(), self.hosted.clone())));
+        let open = || Stream::<R>::open(&site, [disk.clone(), anchor.clone()], open_lone);
+        let (stream, start) = match open() {
+            // The site has grown without this stream, and cannot run alone again.
+            Err(error) if cannot_grow(&error) && self.hosted.has_several() => {
+                tracing::warn!("{error:#}; the other streams have grown, so what its anchor holds is set aside");
+                scree_stream::retire_unused(&*disk, anchor.clone())?;
+                open()
+            }
+            opened => opened,
+        }?;
         let service = service(&stream, &site);
-        // The stream cannot be opened a second time.
-        let open_kafka = |_: &mut _| Kafka::open(&site, &stream, service.readers());
-        let kafka = match self.hosted.has_several() {
-            true => insist(&self.hosted.slots()[*slot], untried, open_kafka),
-            false => open_kafka(untried)?,
+        let kafka = Kafka::open(&site, &stream, service.readers())?;
+        let run = || {
+            if !listed.is_main() {
+                keep_usual_folders(listed.clone())?;
+            }
+            floor.map(|floor| self.runtime.spawn(review(floor, stream.driver.clone(), self.hosted.clone())));
+            start()?;
+            self.serve(*slot, site, &stream, service, kafka_port.zip(kafka))
         };
-        let (front_end, crowding) = kafka.as_ref().map(|it| (it.front_end(), it.crowding())).unzip();
+        run().context(Halfway)
+    }
+
+    /// Lets the far end, the clients and the other members in.
+    fn serve<R: Role>(
+        &self,
+        slot: usize,
+        site: Site,
+        stream: &Stream<R>,
+        service: Service,
+        kafka: Option<(Port, Kafka)>,
+    ) -> Result<()> {
+        let Site { config, papers, peers, mesh_endpoint, .. } = site;
+        let (front_end, crowding) = kafka.as_ref().map(|(_, it)| (it.front_end(), it.crowding())).unzip();
         let (driver, exclusions) = (stream.driver.clone(), self.premises.exclusions.clone());
         let (reloader, crowding, log) =
             (self.reloader.clone(), crowding.unwrap_or_default(), stream.store.log().clone());
         let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader, crowding, log, config)?;
-        let routes = admin::stream::routes(&stream, watch.clone(), papers.intake.clone(), front_end.clone());
-        let site_routes = if *slot == 0 { self.serve_site(&driver, &watch, routes.clone())? } else { Router::new() };
-        self.hosted.admit(*slot, Open { service, watch: watch.clone(), routes, site_routes });
-        self.run_watch(
-            &stream,
-            &watch,
-            kafka_port.zip(kafka).map(|(port, kafka)| port.serve(kafka)).unwrap_or_default(),
-        );
-        let Site { peers: Some(peers), mesh_endpoint, .. } = site else { return Ok(()) };
+        let routes = admin::stream::routes(stream, watch.clone(), papers.intake.clone(), front_end.clone());
+        let site_routes = if slot == 0 { self.serve_site(&driver, &watch, routes.clone())? } else { Router::new() };
+        self.hosted.admit(slot, Open { service, watch: watch.clone(), routes, site_routes });
+        self.run_watch(stream, &watch, kafka.map(|(port, kafka)| port.serve(kafka)).unwrap_or_default());
+        let Some(peers) = peers else { return Ok(()) };
         let (node, papers, hosted) = (config.node, papers.clone(), self.hosted.clone());
         Parts { node, papers, hosted, peers, driver, mesh_endpoint, exclusions, watch, front_end }
             .join(self.runtime.clone())
@@ -201,16 +225,17 @@ impl Opener {
     }
 }
 
-/// Tries until it succeeds, and shows meanwhile what is in the way.
-fn insist<T>(slot: &Slot, untried: &mut Untried, mut attempt: impl FnMut(&mut Untried) -> Result<T>) -> T {
+/// Tries until it succeeds, and shows meanwhile what is in the way. What concerns the whole machine ends the process.
+fn insist(slot: &Slot, mut untried: Untried, mut attempt: impl FnMut() -> Result<()>) {
     let mut gap = RETRY_GAP_MIN;
-    loop {
-        match attempt(untried).map_err(|error| format!("{error:#}")) {
-            Ok(outcome) => return outcome,
-            Err(words) if slot.name == MAIN => slot.note_obstacle(words),
-            Err(words) => slot.note_obstacle(advice_for(&slot.name, &words)),
+    while let Err(error) = attempt() {
+        let words = format!("{error:#}");
+        slot.note_obstacle(if slot.name == MAIN { words } else { advice_for(&slot.name, &words) });
+        if error.is::<Halfway>() || error.is::<OldCharter>() {
+            process::flush_log();
+            std::process::exit(1);
         }
-        *untried = None;
+        untried.take();
         thread::sleep(gap);
         gap = RETRY_GAP_MAX.min(2 * gap);
     }

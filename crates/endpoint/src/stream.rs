@@ -1,5 +1,6 @@
 //! Opens one stream of a site, and starts the threads that drive it.
 
+use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -41,8 +42,15 @@ pub struct Stream<R> {
     pub lasting_disk: Arc<dyn Disk>,
 }
 
+pub type Start = Box<dyn FnOnce() -> io::Result<()>>;
+
 impl<R: Role> Stream<R> {
-    pub fn start(site: &Site, [disk, anchor]: [Arc<dyn Disk>; 2], open_lone: OpenLone<R::End>) -> Result<Stream<R>> {
+    /// Also gives what starts its threads. Until then the stream can be dropped, which frees its folders.
+    pub fn open(
+        site: &Site,
+        [disk, anchor]: [Arc<dyn Disk>; 2],
+        open_lone: OpenLone<R::End>,
+    ) -> Result<(Stream<R>, Start)> {
         let (config, endpoint, Identity { charter, key, .. }) = (site.config, site.config.endpoint()?, site.identity);
         let open = || {
             let (disk, key, settings, seed) = (disk.clone(), key.clone(), endpoint.stream.clone(), rand::random());
@@ -62,16 +70,18 @@ impl<R: Role> Stream<R> {
         }
         let lasting_disk = if site.roster.is_none() { anchor } else { disk };
         site.papers.note_again();
-        flush::start(endpoint.data.clone(), store.log().clone())?;
         let mut leadership = Leadership::new(config.node, seated, site.peers.clone());
         leadership.stream = endpoint.stream.declaration.as_ref().map(|it| it.name.clone());
         leadership.set_aside(site.roster.is_some() && leadership.stream.is_some());
         let role = R::new(leadership, &endpoint.stream);
-        let driver = Driver::start(role, &store, (site.mesh_endpoint.clone(), site.port), site.clock)?;
-        if let Some((anchor, driver)) = upgraded_anchor.zip(Some(driver.clone())) {
-            let epoch = move || driver.inspect(|role, _| role.leadership().seated.first_recovery_epoch());
-            upgrade::note_groups_epoch(anchor, epoch)?;
-        }
-        Ok(Stream { driver, store, lasting_disk })
+        let (driver, start_driver) = Driver::new(role, &store, (site.mesh_endpoint.clone(), site.port), site.clock);
+        let (data, log, led) = (endpoint.data.clone(), store.log().clone(), driver.clone());
+        let start = move || {
+            flush::start(data, log)?;
+            let epoch = move || led.inspect(|role, _| role.leadership().seated.first_recovery_epoch());
+            upgraded_anchor.map(|anchor| upgrade::note_groups_epoch(anchor, epoch)).transpose()?;
+            start_driver()
+        };
+        Ok((Stream { driver, store, lasting_disk }, Box::new(start)))
     }
 }

@@ -68,6 +68,15 @@ fn is_within(record: &Record, span: Option<Span>) -> bool {
     !record.span.is_empty() && span.is_none_or(|span| span.contains(record.span.last))
 }
 
+/// Keeps records that no segment has, as a cut would. They follow on from each other, and no client knew `salt`.
+pub fn keep_aside(disk: &dyn Disk, records: &[Record], salt: u64, cut: Cut) -> io::Result<()> {
+    let Some((first, last)) = records.first().zip(records.last()) else { return Ok(()) };
+    let mut bytes = Vec::new();
+    records.iter().for_each(|it| record::encode(&mut bytes, salt, it.span, &it.body, 0));
+    let segment = Segment::new(SegmentId::new(first.span.first, salt), last.span.last, bytes.len() as u64);
+    replace(disk, &Offcut { cut, segment }.name(), |file| file.write_at(0, &bytes)).map(drop)
+}
+
 impl Log {
     /// The last positions first. The folder is listed only while it may have any, since an operator may remove them.
     pub fn offcuts(&self) -> io::Result<Vec<Offcut>> {
@@ -104,15 +113,9 @@ impl Log {
         Ok(scanner.bad_until == 0)
     }
 
-    /// Keeps records that no segment has, as a cut would. They follow on from each other, and no client knew `salt`.
+    /// See [`keep_aside`].
     pub fn keep_aside(&self, records: &[Record], salt: u64, cut: Cut) -> io::Result<()> {
-        let Some((first, last)) = records.first().zip(records.last()) else { return Ok(()) };
-        let mut bytes = Vec::new();
-        records.iter().for_each(|it| record::encode(&mut bytes, salt, it.span, &it.body, 0));
-        let segment = Segment::new(SegmentId::new(first.span.first, salt), last.span.last, bytes.len() as u64);
-        replace(self.disk(), &Offcut { cut, segment }.name(), |file| file.write_at(0, &bytes))?;
-        self.note_offcut();
-        Ok(())
+        keep_aside(self.disk(), records, salt, cut).inspect(|()| self.note_offcut())
     }
 
     /// Notes what has since become known of it.

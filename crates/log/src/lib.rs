@@ -40,7 +40,7 @@ mod versions;
 
 pub use appender::{Appender, is_undone};
 pub use archive::{Archive, Archived};
-pub use aside::{LooseFile, LooseRecords};
+pub use aside::{LooseFile, LooseRecords, keep_aside};
 pub use cursor::{Cursor, Sought};
 pub use disk::{Disk, File};
 pub use files::Files;

@@ -1,8 +1,8 @@
 //! Looks at a node's folders without changing them. An error in reading is never taken for absence.
 
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rustix::fs::{Access, access, stat};
@@ -17,6 +17,18 @@ pub fn list(folder: &Path) -> Result<Vec<String>> {
         Ok(entries) => entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect(),
     };
     names.with_context(|| format!("cannot list the folder {}", folder.display()))
+}
+
+/// Whether a process has it as its data folder or its anchor.
+pub fn is_locked(folder: &Path) -> bool {
+    File::open(folder).is_ok_and(|folder| matches!(folder.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+/// Without links, as far as it exists.
+pub fn real_path(path: &Path) -> io::Result<PathBuf> {
+    let whole = std::path::absolute(path)?;
+    let resolve = |front: &Path| Some(front.canonicalize().ok()?.join(whole.strip_prefix(front).ok()?));
+    Ok(whole.ancestors().find_map(resolve).unwrap_or(whole.clone()))
 }
 
 /// Whether this user could keep files in the folder, which may have to be made, and use those that are there.

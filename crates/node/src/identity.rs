@@ -42,12 +42,15 @@ impl Config {
         let key = next_key::held(self, &charter, key).into_iter().chain(outdated).next();
         let key = key.with_context(|| next_key::explain_lack(self, &charter))?;
         issue_notes::check(self, standing)?;
-        let is_receiving_member = standing.group()?.is_some() && node.end() == NodeId::RECEIVER;
-        ensure!(
-            !is_receiving_member
-                || self.endpoint.iter().all(|endpoint| scree_stream::do_readers_fit_a_group(&endpoint.stream.readers)),
-            "`readers` is too long for a group, which has 64 KiB for the names and 67 bytes with each"
-        );
+        let is_member = standing.group()?.is_some();
+        for stream in self.configured_streams().iter().filter(|_| is_member) {
+            let fit = stream.settings().is_none_or(|it| scree_stream::do_readers_fit_a_group(&it.readers));
+            ensure!(
+                fit || stream.role().is_ok_and(|role| role == scree_stream::Role::Sender),
+                "`readers` is too long for a group in the stream {}, which has 64 KiB for the names and 67 bytes with each",
+                stream.name
+            );
+        }
         // A change may have taken that link away since the entry was made.
         for stranger in self.neighbours.keys().filter(|&&other| !charter.is_neighbour(other)) {
             let words = format!("{stranger} is listed under [neighbours], but the charter does not link {node} to it");

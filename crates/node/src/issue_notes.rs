@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{Charter, Issue, Verified};
@@ -15,6 +16,7 @@ use crate::{Config, Standing, folder, output, published, undigested};
 
 /// In every format, a lone end's data folder has the first two from its founding, and a used anchor the others.
 const SIGNS: [&str; 4] = ["checkpoint.0", "checkpoint.1", "anchor.0", "anchor.1"];
+const LISTING_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Whether the node has had nothing that `standing` lacks.
 pub fn check(config: &Config, standing: &Standing) -> Result<()> {
@@ -23,6 +25,7 @@ pub fn check(config: &Config, standing: &Standing) -> Result<()> {
     }
     let (names, serial) = (names(config, &standing.charter), standing.charter.edition.serial);
     serials::check(&names, &standing.charter)?;
+    serials::check(&names_of_further_streams(config), &standing.charter)?;
     // An earlier version takes no notice of these notes, so what it has run under since may lack their issues.
     let is_of_earlier_version = |&serial: &u64| standing.lineage.issues.contains(&Issue { serial, digest: None });
     let claimed = names.iter().filter_map(|name| serials::parse(name, &standing.charter));
@@ -81,6 +84,7 @@ pub(crate) fn has_had_change(config: &Config, standing: &Standing) -> bool {
     let serial = |name: &String| parse(name, standing).map(|it| it.serial).or(serials::parse(name, &standing.charter));
     standing.log.serial() > 0
         || names(config, &standing.charter).iter().any(|name| serial(name) > Some(FOUNDING_SERIAL))
+        || names_of_further_streams(config).iter().any(|name| serial(name) > Some(FOUNDING_SERIAL))
 }
 
 pub(crate) fn has_run_under(config: &Config, charter: &Verified<Charter>) -> bool {
@@ -119,6 +123,13 @@ fn names(config: &Config, charter: &Verified<Charter>) -> Vec<String> {
     let data = config.endpoint.iter().map(|endpoint| endpoint.data.clone());
     let folders = published::folders(config, charter).into_iter().chain(data);
     folders.flat_map(|folder| folder::list(&folder).unwrap_or_default()).collect()
+}
+
+/// One that does not answer now is checked when its stream opens.
+fn names_of_further_streams(config: &Config) -> Vec<String> {
+    let mut further = config.site_streams();
+    further.all.retain(|stream| !stream.is_main());
+    further.list_folders(LISTING_PATIENCE).flatten().flatten().flatten().collect()
 }
 
 fn parse(name: &str, standing: &Standing) -> Option<Issue> {

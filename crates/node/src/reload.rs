@@ -315,7 +315,13 @@ impl Reloader {
         let is_taken = applied.as_ref().err().is_none_or(|error| error.is::<Aside>());
         self.is_applied = is_taken && held.is_some();
         if is_taken {
-            key_notes::pass_on(&self.started_with, charter, &key);
+            // Each on a thread of its own, so that a disk that hangs holds up no withdrawal.
+            for stream in
+                self.started_with.configured_streams().into_iter().filter(|_| key.public() != self.key.public())
+            {
+                let (charter, key) = (charter.clone(), key.clone());
+                std::thread::Builder::new().spawn(move || key_notes::pass_on(&stream, &charter, &key)).ok();
+            }
             self.key = key;
         }
         ensure!(held.is_some(), next_key::explain_lack(config, charter));

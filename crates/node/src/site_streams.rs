@@ -3,9 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use scree_stream::{MAIN, Settings};
+use scree_base::NodeId;
+use scree_stream::{MAIN, Role, Settings};
 
 use crate::layout::{stream_folder, stream_of};
 use crate::{Config, EndpointConfig, StreamFile, anchor_place, folder, key_file};
@@ -62,11 +66,35 @@ impl SiteStreams {
         let names = self.all.into_iter().filter(SiteStream::is_left_out).map(|stream| stream.name);
         self.unlisted.map_or(Ok(names.collect()), Err)
     }
+
+    /// The names in each stream's data folder and in its anchor, in the order of `all`. All are asked at once, and one
+    /// that has not answered within `patience` counts as failed.
+    pub fn list_folders(&self, patience: Duration) -> impl Iterator<Item = [Result<Vec<String>>; 2]> + use<> {
+        let deadline = Instant::now() + patience;
+        let begin = |stream: &SiteStream| {
+            [SiteStream::data, SiteStream::anchor].map(|place| {
+                let (stream, (answer, answered)) = (stream.clone(), mpsc::channel());
+                let list = move || answer.send(place(&stream).and_then(|path| folder::list(&path)));
+                thread::Builder::new().name("listing".into()).spawn(list).map(|_| answered)
+            })
+        };
+        let finish = move |begun: std::io::Result<mpsc::Receiver<_>>| {
+            begun?
+                .recv_timeout(deadline.saturating_duration_since(Instant::now()))
+                .context("its disk does not answer")?
+        };
+        Vec::from_iter(self.all.iter().map(begin)).into_iter().map(move |folders| folders.map(finish))
+    }
 }
 
 impl SiteStream {
     pub fn is_main(&self) -> bool {
         self.name == MAIN
+    }
+
+    /// The whole site's.
+    pub fn site_config(&self) -> &Config {
+        &self.site
     }
 
     pub fn is_left_out(&self) -> bool {
@@ -102,6 +130,12 @@ impl SiteStream {
     pub fn file(&self) -> Result<StreamFile> {
         let own = self.site.endpoint()?.streams.get(&self.name).ok_or_else(|| self.lack())?;
         own.read_file(&self.name, &key_file::read_public(&self.site.root_key)?)
+    }
+
+    /// What this site does in it.
+    pub fn role(&self) -> Result<Role> {
+        let from = if self.is_main() { NodeId::SENDER } else { self.file()?.declaration.from };
+        Ok(Role::of(self.site.node, from))
     }
 
     /// As it would be if this stream were the site's only one. `main`'s is the site's.

@@ -1,10 +1,11 @@
 //! A site's streams beside `main`, as the topology plans them and as the config hosts them.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{Lane, NodeId, PublicKey, Signed, Verified, decode, encode};
-use scree_stream::{Declaration, Digest};
+use scree_stream::{Declaration, Digest, STREAMS_MAX};
 use serde::{Deserialize, Serialize};
 
 use crate::{KafkaConfig, input, layout};
@@ -56,6 +57,14 @@ type Body = (Signed<Declaration>, [u8; 32]);
 impl From<Class> for Lane {
     fn from(class: Class) -> Lane {
         if class == Class::Live { Lane::Live } else { Lane::Bulk }
+    }
+}
+
+impl PlannedStream {
+    /// Draws an id for each, unless no mesh could have these streams.
+    pub fn declare_all(streams: &BTreeMap<String, PlannedStream>) -> Result<Vec<Declaration>> {
+        ensure!(streams.len() < STREAMS_MAX, "a mesh has at most {STREAMS_MAX} streams, main included");
+        streams.iter().map(|(name, it)| Ok(Declaration::draw(name, it.from, &mut rand::rng())?)).collect()
     }
 }
 

@@ -11,8 +11,7 @@ use scree_node::layout::{
     CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path, stream_of,
 };
 use scree_node::membership::{CharterFiles, FOUNDING_SERIAL, Member, OfflineCa, Roster, write_public_files};
-use scree_node::{Config, EndpointConfig, StreamConfig, folder, key_file, output, published};
-use scree_stream::{Declaration, STREAMS_MAX};
+use scree_node::{Config, EndpointConfig, PlannedStream, StreamConfig, folder, key_file, output, published};
 
 use crate::{Plan, declare};
 
@@ -43,7 +42,7 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
         let is_data = |it: &PathBuf| !it.is_dir() || it.file_name().and_then(|it| stream_of(it.to_str()?)).is_some();
         ensure_absent(dir, names.iter().map(|name| data.join(name)).filter(is_data))?;
     }
-    let declarations = draw_declarations(plan)?;
+    let declarations = PlannedStream::declare_all(&plan.streams)?;
     let member = |(node, key)| {
         let peer_address = plan.peer_addresses.get(&node).copied();
         (node, Member { peer_address, ..Member::new(plan.addresses[&node], key) })
@@ -75,11 +74,6 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     }
     sync_nodes(dir, plan)?;
     Ok(roster)
-}
-
-fn draw_declarations(plan: &Plan) -> Result<Vec<Declaration>> {
-    ensure!(plan.streams.len() < STREAMS_MAX, "a mesh has at most {STREAMS_MAX} streams, main included");
-    plan.streams.iter().map(|(name, it)| Ok(Declaration::draw(name, it.from, &mut rand::rng())?)).collect()
 }
 
 fn sync_nodes(dir: &Path, plan: &Plan) -> Result<()> {

@@ -7,7 +7,7 @@ mod inventory;
 mod plan;
 mod proposal;
 
-pub use declare::{adopt_stream, found_stream};
+pub use declare::{adopt_streams, found_stream};
 pub use init::{Secrets, enrol, init, init_share};
 pub use plan::Plan;
 pub use proposal::Proposal;

@@ -75,6 +75,7 @@ pub use sender::{
 pub use settings::Settings;
 pub use store::{
     ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, Scanned, Store, VouchError, allow_plain_clients,
-    found, found_declared, found_keeping, found_with_id, is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
+    found, found_declared, found_keeping, found_with_id, has_grown, is_lone_anchor, overrule, retire_if_left_over,
+    retire_unused, ring_bytes_max,
 };
 pub use token::FencingToken;

@@ -154,13 +154,9 @@ impl Progress {
         self.latest.names.values_mut().for_each(|record| record.note_forgotten(head, fence));
     }
 
-    /// All of them, if nothing is on its way to the disk and some name has had a holder.
+    /// All of them, if there are any and nothing is on its way to the disk.
     pub fn settled(&self) -> Option<&ReaderRecords> {
-        Some(&self.synced).filter(|&synced| *synced == self.latest && self.has_holders())
-    }
-
-    pub fn has_holders(&self) -> bool {
-        self.latest.names.values().any(|record| record.holder.is_some())
+        Some(&self.synced).filter(|&synced| *synced == self.latest && !synced.names.is_empty())
     }
 
     /// Takes the last records of the stream's last receiver in place of all that was found or feared. A reader may

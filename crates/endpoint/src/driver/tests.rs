@@ -56,7 +56,10 @@ fn start() -> (Arc<Driver<Probe>>, mpsc::Receiver<Fed>) {
     let identity = Identity { charter, key, addresses: Default::default() };
     let tcp = Tcp::new(TcpListener::bind("127.0.0.1:0").unwrap(), &identity).unwrap();
     let (mesh, (tell, fed)) = (EventLoop::new(mesh_endpoint, tcp, identity), mpsc::channel());
-    (Driver::start(Probe { tell, deadline: None }, &store, (mesh.handle(), Port::MAIN), mesh.clock()).unwrap(), fed)
+    let (driver, start) =
+        Driver::new(Probe { tell, deadline: None }, &store, (mesh.handle(), Port::MAIN), mesh.clock());
+    start().unwrap();
+    (driver, fed)
 }
 
 struct Probe {

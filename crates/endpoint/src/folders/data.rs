@@ -145,8 +145,7 @@ pub fn note_format(data: &dyn Disk) -> io::Result<()> {
 /// Whether an endpoint would start on its data folder and its anchor, which may be in use or may not exist yet.
 pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     let (data, anchor) = (&config.endpoint()?.data, anchor_path(config)?);
-    let real = |path: &Path| path.canonicalize().or_else(|_| std::path::absolute(path));
-    if real(&anchor)?.starts_with(real(data)?) {
+    if folder::real_path(&anchor)?.starts_with(folder::real_path(data)?) {
         bail!("the anchor lies in the data folder, which it must outlast: move it, and set `anchor` in [endpoint]");
     }
     folder::check(data).context("cannot use the data folder")?;

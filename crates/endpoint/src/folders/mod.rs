@@ -2,6 +2,7 @@
 
 pub mod data;
 pub mod flush;
+pub mod growth;
 pub mod rehearsal;
 pub mod room;
 pub mod shown_stop;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use scree_node::Config;
+use scree_node::{Config, SiteStream};
 
 use crate::hosted::Hosted;
 
@@ -14,9 +14,7 @@ const CHECK_GAP: Duration = Duration::from_millis(5);
 
 /// Does nothing without named readers.
 pub fn leave_before_termination(config: &Config, hosted: Arc<Hosted>) -> Result<()> {
-    let endpoint = config.endpoint()?;
-    let mut streams = endpoint.streams.values().map(|it| &it.stream).chain([&endpoint.stream]);
-    if streams.all(|stream| stream.readers.is_empty()) {
+    if config.configured_streams().iter().filter_map(SiteStream::settings).all(|it| it.readers.is_empty()) {
         return Ok(());
     }
     scree_node::process::before_termination(ANSWER_WAIT_MAX, move || {

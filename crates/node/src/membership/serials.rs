@@ -11,6 +11,14 @@ use scree_base::{Charter, Verified};
 
 use crate::{Config, folder};
 
+/// It concerns the whole machine, whichever folder has the note.
+#[derive(Debug, thiserror::Error)]
+#[error("this node has had charter {noted}, and does not go back to charter {serial}")]
+pub struct OldCharter {
+    noted: u64,
+    serial: u64,
+}
+
 /// Whether a relay would start under this charter.
 pub fn check_relay(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     check(&folder::list(&relay_folder(config))?, charter)
@@ -37,7 +45,7 @@ pub fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
 }
 
 pub(crate) fn check_serial(noted: u64, serial: u64) -> Result<()> {
-    ensure!(serial >= noted, "this node has had charter {noted}, and does not go back to charter {serial}");
+    ensure!(serial >= noted, OldCharter { noted, serial });
     Ok(())
 }
 

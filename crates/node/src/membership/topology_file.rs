@@ -1,11 +1,13 @@
 //! The topology as an operator writes it, by itself or in the roster.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use scree_base::{Labels, NodeId, Topology};
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{PlannedStream, input};
 
@@ -30,7 +32,7 @@ pub struct TopologyFile {
     #[serde(default)]
     pub labels: Labels,
     /// Beside `main`.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, deserialize_with = "each_once", skip_serializing_if = "BTreeMap::is_empty")]
     pub streams: BTreeMap<String, PlannedStream>,
     pub links: Vec<(NodeId, NodeId)>,
 }
@@ -40,6 +42,7 @@ impl TopologyFile {
         let file @ TopologyFile { members, .. } = input::TOPOLOGY.read_json(path)?;
         ensure!(matches!(members, 1 | 3 | 5), "`members` is {members} in {}, and an end has 1, 3 or 5", path.display());
         file.labels.check()?;
+        PlannedStream::declare_all(&file.streams)?;
         Ok(file)
     }
 
@@ -50,6 +53,31 @@ impl TopologyFile {
     pub fn strength(&self) -> Result<String> {
         super::strength(&self.topology(), &self.labels)
     }
+}
+
+/// A map would keep only the last of two streams with one name.
+fn each_once<'de, D: Deserializer<'de>>(input: D) -> Result<BTreeMap<String, PlannedStream>, D::Error> {
+    struct Streams;
+    impl<'de> Visitor<'de> for Streams {
+        type Value = BTreeMap<String, PlannedStream>;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("an object with a key for each stream")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+            let mut streams = BTreeMap::new();
+            while let Some((name, stream)) = entries.next_entry::<String, _>()? {
+                if streams.insert(name.clone(), stream).is_some() {
+                    return Err(A::Error::custom(format!(
+                        "two streams are named {name:?}, and each direction needs its own name"
+                    )));
+                }
+            }
+            Ok(streams)
+        }
+    }
+    input.deserialize_map(Streams)
 }
 
 fn lone() -> u8 {

@@ -1,11 +1,11 @@
 //! `scree check`, which changes nothing, and may run beside the node.
 
-use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
 use rustix::process::geteuid;
 use scree_base::{Charter, Labels, Topology};
 use scree_endpoint::access::Policy;
@@ -13,7 +13,7 @@ use scree_net::Identity;
 use scree_node::expiry::Expiry;
 use scree_node::membership::topology_file::TopologyFile;
 use scree_node::membership::{serials, strength};
-use scree_node::{Config, EndpointConfig, config, input, issue_notes, labels, process};
+use scree_node::{Config, SiteStream, config, folder, input, issue_notes, labels, process};
 use scree_stream::Role;
 
 use super::port_holder;
@@ -52,20 +52,15 @@ fn check_node(path: &Path) -> Result<()> {
     let charter = &identity.charter;
     check_as_owner(path, &config.key)?;
     // The files of one that runs change meanwhile, and it has opened them.
-    let runs = |endpoint| config::bind(config.listen, "neighbours").is_err() && is_running(endpoint);
-    if let Some(endpoint) = config.endpoint.as_ref().filter(|&endpoint| !runs(endpoint)) {
-        let rehearsal = scree_endpoint::rehearse_start(&config, &identity);
-        rehearsal.or_else(|error| if runs(endpoint) { Ok(()) } else { Err(error) })?;
-    }
-    let streams = check_streams(&config, |own| {
-        let rehearse = || scree_endpoint::rehearse_start(own, &identity);
-        let is_running = || config.endpoint.as_ref().is_some_and(runs);
-        if is_running() { Ok(()) } else { rehearse().or_else(|error| if is_running() { Ok(()) } else { Err(error) }) }
+    let runs = || config::bind(config.listen, "neighbours").is_err() && is_running(&config);
+    let rehearse = |stream: &SiteStream| scree_endpoint::rehearse_start(stream, &identity);
+    check_streams(&config, |stream| {
+        if runs() { Ok(()) } else { rehearse(stream).or_else(|error| if runs() { Ok(()) } else { Err(error) }) }
     })?;
     outln!("node: {}\nkey: {}\nserial: {}", config.node, identity.key.public().signing, charter.edition.serial)?;
     outln!("neighbours: {}", charter.neighbours.len())?;
     show_members(charter.members(config.node).count())?;
-    show_streams(&config, &streams)?;
+    show_streams(&config)?;
     for successor in charter.successors.iter().map(|successor| successor.unverified()) {
         outln!("note: the {} is changing to key {}", successor.node, successor.keys.signing)?;
     }
@@ -85,8 +80,8 @@ fn check_files(config: &Config) -> Result<(Identity, Vec<Expiry>)> {
         endpoint.check_exposure()?;
         let members = charter.members(config.node).count();
         endpoint.kafka_sections().try_for_each(|(_, kafka)| kafka.check_members(members))?;
-        scree_endpoint::check_data(config, charter)?;
-        check_streams(config, |own| scree_endpoint::check_data(own, charter))?;
+        check_streams(config, |stream| scree_endpoint::check_data(&stream.config()?, charter))?;
+        check_folders_apart(config)?;
         if let Some((policy, tls)) = Policy::of(endpoint)?.zip(endpoint.tls.as_ref()) {
             policy.review(tls)?;
             expiries.extend(policy.expiries);
@@ -97,17 +92,35 @@ fn check_files(config: &Config) -> Result<(Identity, Vec<Expiry>)> {
     Ok((identity, expiries))
 }
 
-/// Of each beside `main`. Gives their names and configs.
-fn check_streams(config: &Config, check: impl Fn(&Config) -> Result<()>) -> Result<Vec<(&String, Config)>> {
-    let names = config.endpoint.iter().flat_map(|endpoint| endpoint.streams.keys());
-    let checked = |name: &String| config.stream(name).config().and_then(|own| check(&own).map(|()| own));
-    names.map(|name| Ok((name, checked(name).with_context(|| format!("the stream {name} would not open"))?))).collect()
+fn check_streams(config: &Config, check: impl Fn(&SiteStream) -> Result<()>) -> Result<()> {
+    config.configured_streams().iter().try_for_each(|stream| match check(stream) {
+        outcome if stream.is_main() => outcome,
+        outcome => outcome.with_context(|| format!("the stream {} would not open", stream.name)),
+    })
 }
 
-fn show_streams(config: &Config, streams: &[(&String, Config)]) -> Result<()> {
-    for (name, own) in streams {
-        let verb = if own.role()? == Role::Sender { "sent" } else { "received" };
-        outln!("stream: {name}, {verb} here")?;
+/// Each folder has one use, and an anchor outlasts all data folders.
+fn check_folders_apart(config: &Config) -> Result<()> {
+    let mut folders = Vec::new();
+    for stream in config.configured_streams() {
+        for (kind, path) in [("data folder", stream.data()?), ("anchor", stream.anchor()?)] {
+            folders.push((stream.name.clone(), kind, folder::real_path(&path)?));
+        }
+    }
+    for pair in folders.iter().permutations(2) {
+        let [(name, kind, path), (other, other_kind, other_path)] = [pair[0], pair[1]];
+        let both = format!("the {kind} of {name}");
+        ensure!(path != other_path, "{both} is also the {other_kind} of {other}: give each a folder of its own");
+        let is_inside = (*kind, *other_kind) == ("anchor", "data folder") && path.starts_with(other_path);
+        ensure!(!is_inside, "{both} lies in the data folder of {other}, which it must outlast: move it");
+    }
+    Ok(())
+}
+
+fn show_streams(config: &Config) -> Result<()> {
+    for stream in config.configured_streams().iter().filter(|stream| !stream.is_main()) {
+        let verb = if stream.role()? == Role::Sender { "sent" } else { "received" };
+        outln!("stream: {}, {verb} here", stream.name)?;
     }
     for name in config.site_streams().left_out()? {
         outln!("warning: this site has had the stream {name}, which the config leaves out")?;
@@ -135,7 +148,7 @@ fn check_addresses(config: &Config, charter: &Charter) -> Result<()> {
     addresses.extend(config.group_address(charter).map(|address| (address, "the other members")));
     // A relay locks nothing.
     let may_be_running = || match &config.endpoint {
-        Some(endpoint) => is_running(endpoint),
+        Some(_) => is_running(config),
         None => !port_holder::is_other_than(config.node, config.listen.port()),
     };
     for (address, callers) in addresses {
@@ -155,9 +168,9 @@ fn check_addresses(config: &Config, charter: &Charter) -> Result<()> {
     Ok(())
 }
 
-/// An endpoint takes its lock before any port. So once a port is in use, asking turns away no start.
-fn is_running(endpoint: &EndpointConfig) -> bool {
-    File::open(&endpoint.data).is_ok_and(|folder| matches!(folder.try_lock_shared(), Err(TryLockError::WouldBlock)))
+/// An endpoint takes its locks before any port. So once a port is in use, asking turns away no start.
+fn is_running(config: &Config) -> bool {
+    config.configured_streams().iter().any(|stream| stream.data().is_ok_and(|data| folder::is_locked(&data)))
 }
 
 fn show_members(members: usize) -> Result<()> {

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_uid};
 use scree_log::Overlay;
 use scree_node::process::printable;
-use scree_node::{Config, folder, issue_notes};
+use scree_node::{Config, SiteStream, folder, issue_notes};
 use scree_stream::{MAIN, StopId, Uncovered};
 
 use super::admin::Admins;
@@ -92,11 +93,16 @@ impl Reinstate {
         // Either order leaves files in the anchor, which would let such an endpoint start.
         let check = if self.overrule { issue_notes::check_record } else { issue_notes::check_not_redeployed };
         standing.iter().try_for_each(|standing| check(&config, standing))?;
-        let data = &config.endpoint()?.data;
+        let stream = config.stream(self.stream.as_deref().unwrap_or(MAIN));
+        // A further stream's usual folder may have to be made.
+        let data = [stream.data()?, config.endpoint()?.data.clone()].into_iter().find_or_last(|it| it.is_dir());
+        let data = &data.expect("there are two");
         scree_endpoint::make_units_anchor(&config)?;
         become_owner_of(data).with_context(|| format!("cannot act as the owner of {}", data.display()))?;
         // Even a stream that it could not open is the running endpoint's.
-        let of_main = scree_endpoint::lock_data(data)?;
+        for data in config.configured_streams().iter().flat_map(SiteStream::data) {
+            ensure!(!folder::is_locked(&data), "another process is using the data folder {}", data.display());
+        }
         if let (None, Some(id)) = (&self.stream, self.stop) {
             let mut others = config.endpoint()?.streams.keys();
             if let Some(name) = others.find(|name| has_stop(&config, name, id).unwrap_or(false)) {
@@ -104,9 +110,8 @@ impl Reinstate {
             }
         }
         note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
-        let config = config.stream(self.stream.as_deref().unwrap_or(MAIN)).config()?;
-        let (own, node) = (&config.endpoint()?.data, config.node);
-        let disk = if own == data { of_main.clone() } else { scree_endpoint::lock_data(own)? };
+        let config = stream.config()?;
+        let (disk, node) = (scree_endpoint::lock_data(&config.endpoint()?.data)?, config.node);
         let anchor = scree_endpoint::lock_used_anchor(&config, &disk)?;
         if self.overrule {
             let named = self.stop.or_else(|| scree_endpoint::last_shown_stop(&config));

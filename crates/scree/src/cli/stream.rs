@@ -1,12 +1,12 @@
 //! `scree stream`
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use scree_base::{NodeId, SecretKey};
 use scree_node::layout::{ROOT_SECRET, config_path, data_path, stream_folder};
 use scree_node::membership::{OfflineCa, Roster};
-use scree_node::{Class, Config, StreamConfig, key_file};
+use scree_node::{Class, StreamConfig, key_file};
 use scree_stream::Declaration;
 
 #[derive(clap::Args)]
@@ -32,9 +32,10 @@ enum Task {
     },
     /// Sign a site's streams with this root key, when that takes the place of another
     Adopt {
-        /// The config.toml of either endpoint of the old mesh
-        #[arg(long)]
-        config: PathBuf,
+        /// The config.toml that an endpoint of the old mesh runs with. Give both sites', and that of any member whose
+        /// streams have other settings
+        #[arg(long, required = true)]
+        config: Vec<PathBuf>,
     },
 }
 
@@ -70,17 +71,9 @@ impl Stream {
         Ok(())
     }
 
-    fn adopt(&self, root: &SecretKey, config: &Path) -> Result<()> {
-        let old = Config::load(config)?;
-        ensure!(
-            !old.endpoint()?.streams.is_empty(),
-            "{} has no stream but main, which needs no signing",
-            config.display()
-        );
-        for (name, own) in &old.endpoint()?.streams {
-            let own = StreamConfig::new(name, own.class, own.stream.clone());
-            scree::adopt_stream(&self.dir, root, &old.stream(name).file()?, &own)?;
-            outln!("signed: the stream {name}")?;
+    fn adopt(&self, root: &SecretKey, configs: &[PathBuf]) -> Result<()> {
+        for line in scree::adopt_streams(&self.dir, root, configs)? {
+            outln!("{line}")?;
         }
         Ok(())
     }

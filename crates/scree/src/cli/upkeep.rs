@@ -81,7 +81,7 @@ impl Install {
         let (charter, key) = (charter.transpose()?, draft_key(&config.key, &next.key, &secret)?);
         charter.map(Draft::commit).transpose()?;
         if let Some(key) = key {
-            key_notes::pass_on(&config, &standing.charter, &secret);
+            config.site_streams().all.iter().for_each(|it| key_notes::pass_on(it, &standing.charter, &secret));
             key.commit()?;
             if let Err(error) = remove_source(&next.key) {
                 super::say(&format!("warning: a copy of the new key stays at {}: {error}", next.key.display()));

@@ -8,6 +8,7 @@ use scree_mesh::Evidence;
 use scree_node::charter_file::CharterFile;
 use scree_node::layout::CONFIG;
 use scree_node::{Config, Standing, input, issue_notes, published};
+use scree_stream::{MAIN, StreamId};
 
 #[derive(clap::Args)]
 pub struct Verify {
@@ -18,7 +19,8 @@ pub struct Verify {
     /// been replaced
     #[arg(long)]
     charter: Option<PathBuf>,
-    /// That endpoint's config, unless it is a config.toml in or above the charter's folder
+    /// That endpoint's config, unless it is a config.toml in or above the charter's folder. Refuses a receipt of an
+    /// earlier stream with the same name
     #[arg(long, requires = "charter")]
     config: Option<PathBuf>,
     file: PathBuf,
@@ -27,7 +29,7 @@ pub struct Verify {
 #[derive(clap::Args)]
 pub struct VerifyReceipt {
     /// A receipt of any other stream is refused
-    #[arg(long, default_value = scree_stream::MAIN)]
+    #[arg(long, default_value = MAIN)]
     stream: String,
     #[command(flatten)]
     verify: Verify,
@@ -43,6 +45,7 @@ impl Verify {
     fn receipt(self, stream: &str) -> Result<()> {
         let (bytes, root) = self.read()?;
         let receipt = scree_stream::verify_receipt_of(stream, &bytes, &root).with_context(|| self.is_no("receipt"))?;
+        self.check_declared(stream, receipt.stream)?;
         self.check_current(scree_stream::signing_site(&bytes)?, receipt.signer(), &root)?;
         outln!("position {}", receipt.mark.position)?;
         super::say(&format!(
@@ -63,6 +66,26 @@ impl Verify {
         Ok(())
     }
 
+    /// A stream that has been removed may have had the same name.
+    fn check_declared(&self, name: &str, id: StreamId) -> Result<()> {
+        if name == MAIN {
+            return Ok(());
+        }
+        let Some(config) = self.endpoints_config()? else {
+            super::say(&format!(
+                "note: an earlier stream may have had the name {name}; --charter and --config tell them apart"
+            ));
+            return Ok(());
+        };
+        let declared = config.stream(name).file()?.declaration.id;
+        ensure!(id == declared, "it is of another stream named {name}, {id}, and this endpoint's is {declared}");
+        Ok(())
+    }
+
+    fn endpoints_config(&self) -> Result<Option<Config>> {
+        Ok(self.config.as_deref().map(Config::load).transpose()?.or_else(|| find_config(self.charter.as_ref()?)))
+    }
+
     fn check_current(&self, node: NodeId, key: &PublicKey, root: &PublicKey) -> Result<()> {
         let Some(path) = &self.charter else { return Ok(()) };
         let charter = self.newest_charter(path, root)?;
@@ -74,8 +97,7 @@ impl Verify {
     /// With all that its endpoint has learned since.
     fn newest_charter(&self, path: &Path, root: &PublicKey) -> Result<Verified<Charter>> {
         let file = CharterFile::read(path, root, &self.root_key)?;
-        let config = self.config.as_deref().map(Config::load).transpose()?.or_else(|| find_config(path));
-        let Some(config) = config else {
+        let Some(config) = self.endpoints_config()? else {
             let log = published::find_above(path, &file.charter)?;
             let charter = Standing::resolve(file.into(), log)?.charter;
             let serial = charter.edition.serial;

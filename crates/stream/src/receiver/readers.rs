@@ -127,7 +127,7 @@ impl Receiver {
     /// machine then has nothing to doubt. Call it until it says that there is nothing left to wait for, and then stop.
     pub fn leave(&mut self) -> bool {
         self.readers.is_leaving = true;
-        !self.progress.has_holders() || self.backfiller.has_sender_taken_farewell() != Some(false)
+        self.backfiller.has_sender_taken_farewell() != Some(false)
     }
 
     pub(super) fn check_staying(&self) -> Result<(), ConfirmError> {

@@ -97,7 +97,7 @@ impl<E: Machine> Replica<E> {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let was_drained = disk.list_unsealed()?.iter().any(|name| name == DRAINED);
         if roster.seat_of(&identity.key.public().signing) > Some(0) {
-            anchor.iter().try_for_each(|anchor| retire_if_left_over(&*disk, &**anchor))?;
+            anchor.iter().try_for_each(|anchor| retire_if_left_over(&*disk, anchor.clone()))?;
         }
         let (store, recovered, backfiller) =
             Store::open_member(E::ROLE, disk, anchor, &settings, rng.random(), |lone| {

@@ -7,10 +7,12 @@ use std::io;
 use std::sync::Arc;
 
 use scree_group::Rank;
-use scree_log::{Disk, Register, Ring, SimDisk, or_if_gone};
+use scree_log::{Cut, Disk, Register, Ring, SimDisk, keep_aside, or_if_gone};
 
 use super::anchor::of_anchor;
+use super::leftovers::Leftovers;
 use super::member_anchor::MemberAnchor;
+use super::offcuts::runs_to_set_aside;
 use super::state::encode_state;
 use super::{DRAINED, OpenError, Recovered, Store, format, milestone};
 use crate::Role;
@@ -53,13 +55,27 @@ pub fn grow_if_lone(
 }
 
 /// For any seat but the first, which the lone end takes. Beside an empty folder, a lone end's anchor is then that of a
-/// machine which was replaced. Its ring stays, since it may have messages that the successor never saw.
-pub fn retire_if_left_over(disk: &dyn Disk, anchor: &dyn Disk) -> Result<(), OpenError> {
+/// machine which was replaced.
+pub fn retire_if_left_over(disk: &dyn Disk, anchor: Arc<dyn Disk>) -> Result<(), OpenError> {
     let (files, anchored) = (disk.list_unsealed()?, anchor.list().unwrap_or_default());
-    if is_lone_anchor(&anchored) && !has_register(&files, REPLACED[0]) && !has_register(&files, "snapshot") {
-        anchor.create(RETIRED).and_then(|_| anchor.sync()).map_err(of_anchor)?;
+    let is_left_over = is_lone_anchor(&anchored) && !has_register(&files, REPLACED[0]) && !has_grown(&files);
+    if is_left_over { retire_unused(disk, anchor) } else { Ok(()) }
+}
+
+/// Lets a member go on without what a lone end's anchor holds. The ring may have the only copy of accepted messages, so
+/// those are set aside in the data folder, where the status names them until the stream has them.
+pub fn retire_unused(disk: &dyn Disk, anchor: Arc<dyn Disk>) -> Result<(), OpenError> {
+    let mut leftovers = Leftovers::default();
+    leftovers.add_folder(anchor.clone()).map_err(of_anchor)?;
+    for (records, salt) in runs_to_set_aside(leftovers.unsaved()) {
+        keep_aside(disk, &records, salt, Cut::Doubtful)?;
     }
-    Ok(())
+    Ok(anchor.create(RETIRED).and_then(|_| anchor.sync()).map_err(of_anchor)?)
+}
+
+/// Whether a data folder or an anchor with these files has gone over to a group. There is no way back.
+pub fn has_grown(names: &[String]) -> bool {
+    has_register(names, "snapshot") || names.iter().any(|name| name == RETIRED)
 }
 
 /// Whether these are the files of an anchor that has served a lone end, which has yet to become a member.

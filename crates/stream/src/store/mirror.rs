@@ -7,6 +7,7 @@ use std::{io, thread};
 use scree_log::{Appender, Cut, Disk, Log, Offcut, Record, Ring, Span, Spans, is_full};
 
 use super::anchor::of_anchor;
+use super::offcuts::runs_to_set_aside;
 use super::reach::{Reach, RingMarks, Standing};
 use super::unsaved::{Noted, Unsaved};
 use super::{OpenError, invalid};
@@ -107,10 +108,8 @@ impl Mirror {
             let is_aside = self.logged.contains(&batch.end.digest.0) && cut.gaps_in(batch.span()).is_empty();
             batch.end.position > saved && given_up.around(batch.end.position).is_some() && !is_aside
         };
-        for run in Vec::from_iter(self.noted.iter().filter(is_last_copy)).chunk_by(|one, next| one.end == next.before) {
-            // A start that comes to do this again makes the same file.
-            let salt = u64::from_le_bytes(*run[run.len() - 1].end.digest.0.first_chunk().expect("a digest is longer"));
-            log.keep_aside(&Vec::from_iter(run.iter().map(|batch| batch.record())), salt, Cut::Doubtful)?;
+        for (records, salt) in runs_to_set_aside(self.noted.iter().filter(is_last_copy)) {
+            log.keep_aside(&records, salt, Cut::Doubtful)?;
         }
         self.noted = Vec::new();
         Ok(())

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use scree_log::{Cursor, Cut, Log, Offcut, Span, Spans};
+use scree_log::{Cursor, Cut, Log, Offcut, Record, Span, Spans};
 
 use crate::Mark;
 use crate::batch::Batch;
@@ -76,6 +76,15 @@ impl Offcuts {
         self.reported = reported(&log.offcuts()?);
         Ok(None)
     }
+}
+
+/// Each file's records and its salt. A start that comes to do this again makes the same files.
+pub fn runs_to_set_aside<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<(Vec<Record>, u64)> {
+    let file = |run: &[&Batch]| {
+        let salt = u64::from_le_bytes(*run[run.len() - 1].end.digest.0.first_chunk().expect("a digest is longer"));
+        (run.iter().map(|batch| batch.record()).collect(), salt)
+    };
+    Vec::from_iter(batches).chunk_by(|one, next| one.end == next.before).map(file).collect()
 }
 
 fn reported(offcuts: &[Offcut]) -> Spans {

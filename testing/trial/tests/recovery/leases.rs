@@ -254,6 +254,17 @@ fn stopped_in_good_order() -> Result<(World, FencingToken), Violation> {
 }
 
 #[test]
+fn the_first_holder_of_a_name_goes_on_after_a_planned_move() -> Outcome {
+    let world = &mut world()?;
+    list(world, ["archive", "scada"])?;
+    world.run_until("a confirmation", |world| receiver(world).handle_confirm("scada", 7).is_ok())?;
+    world.run_until("the sender's answer", |world| receiver(world).leave())?;
+    move_receiver(world)?;
+    assert_eq!(standbys_start(world, "scada"), Ok(8));
+    Ok(())
+}
+
+#[test]
 fn a_receiver_that_stops_in_good_order_leaves_its_successor_nothing_to_doubt() -> Outcome {
     let (world, holder) = &mut stopped_in_good_order()?;
     move_receiver(world)?;

@@ -144,6 +144,64 @@ fn nor_does_that_count_at_a_sender_that_restarts_meanwhile() -> Outcome {
     Ok(())
 }
 
+/// Nobody can read for twice `KEEP`, and then an empty receiver takes over the sender's ages.
+fn demand_no_ageing(begin_outage: impl Fn(&mut World) -> Outcome, is_receiver_emptied: bool) -> Outcome {
+    let world = &mut world_with(by_age())?;
+    begin_outage(world)?;
+    world.run_for(2 * KEEP)?;
+    [&world.sites[0].host.disk, &world.receiver.disk].iter().for_each(|disk| disk.set_capacity(None));
+    let disk = if is_receiver_emptied { SimDisk::default() } else { world.receiver.disk.clone() };
+    restart_receiver_on(world, disk);
+    if world.sites[0].host.process.is_none() {
+        world.start_sender(0).unwrap();
+    }
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.run_for(A_WHILE)?;
+    assert_eq!(watermarks(world), [0, 0]);
+    world.run_for(KEEP)?;
+    assert!(watermarks(world).iter().all(|&position| position > 0));
+    Ok(())
+}
+
+/// As when the receiver's site has no leader, or has been fenced.
+#[test]
+fn a_stream_that_runs_and_is_not_served_does_not_age_at_either_end() -> Outcome {
+    let set_aside = |world: &mut World| {
+        receiver(world).set_served(false);
+        Ok(())
+    };
+    demand_no_ageing(set_aside, false).and_then(|()| demand_no_ageing(set_aside, true))
+}
+
+#[test]
+fn a_sender_whose_writes_fail_does_not_count_the_receivers_downtime() -> Outcome {
+    let begin_outage = |world: &mut World| {
+        world.receiver.kill();
+        world.sites[0].host.disk.set_capacity(Some(world.sites[0].host.disk.used_bytes()));
+        world.twins.guests.push("filler");
+        assert_eq!(sender(world).handle_submit("filler", 1, &[[7; 50_000]]), None);
+        world.run_until("a full disk", |world| sender_report(world).state == State::StorageFailed)
+    };
+    demand_no_ageing(begin_outage, true)
+}
+
+/// A sender that has restarted cannot say that the receiver has all that was saved.
+#[test]
+fn a_full_receiver_lets_its_readers_in_since_only_their_time_makes_room() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    world.followers.clear();
+    world.twins.guests.push("filler");
+    assert_eq!(sender(world).handle_submit("filler", 1, &[[7; 20_000]]), None);
+    world.run_for(A_WHILE)?;
+    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
+    submit_filler(world, 2..=130)?;
+    world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world.run_for(A_WHILE)?;
+    assert!(read(world, 1, false).is_ok_and(|count| count > 0));
+    world.run_until("room", |world| world.is_healthy())
+}
+
 /// Or the disk would have to hold the backup's messages beside all that is to be kept.
 #[test]
 fn the_time_that_the_stream_has_run_since_a_backup_does_count() -> Outcome {

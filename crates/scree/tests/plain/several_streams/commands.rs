@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use scree_node::folder;
 
-use super::{STREAMS, accept, leave_out, read, running, save};
+use super::{STREAMS, accept, init, leave_out, read, running, save};
 use crate::mesh::{Mesh, wait_until};
 
 fn note(mesh: &Mesh, arguments: &str) -> String {
@@ -108,7 +108,8 @@ fn streams_go_on_under_a_new_root_key_once_it_has_signed_them() {
         }
     }
     assert!(new.succeed("check --config sender/config.toml", "").contains("leaves out"));
-    new.succeed(&format!("stream adopt --config {}", old.path("receiver/config.toml").display()), "");
+    let [senders, receivers] = ["sender", "receiver"].map(|it| old.path(it).join("config.toml").display().to_string());
+    new.succeed(&format!("stream adopt --config {senders} --config {receivers}"), "");
     new.start_all();
     for (name, from, to) in STREAMS {
         fs::write(new.path("receipt"), save(&new, from, name, 2)).unwrap();
@@ -192,4 +193,94 @@ fn a_scan_finds_damage_in_any_stream() {
     }
     mesh.fail(&scan, "", "in the stream history, has damage at positions 1");
     mesh.succeed(&format!("{scan} --stream main"), "");
+}
+
+#[test]
+fn a_new_root_key_leaves_each_site_its_own_settings() {
+    let old = init();
+    for site in ["sender", "receiver"] {
+        old.configure(site, |config| {
+            let own = config.endpoint.as_mut().unwrap().streams.get_mut("history").unwrap();
+            (own.stream.keep_bytes, own.data) = (Some(1 << 20), Some(old.path(site).join("volume")));
+            own.stream.readers.extend((site == "receiver").then(|| "gateway".to_owned()));
+        });
+    }
+    let [senders, receivers] = ["sender", "receiver"].map(|it| old.path(it).join("config.toml").display().to_string());
+    // The second has been made from the same topology, streams included.
+    for new in [Mesh::init(), init()] {
+        new.fail(&format!("stream adopt --config {senders}"), "", "add --config for the old receiver");
+        new.succeed(&format!("stream adopt --config {senders} --config {receivers}"), "");
+        for site in ["sender", "receiver"] {
+            let [was, is] = [&old, &new].map(|mesh| mesh.config(site).endpoint.unwrap().streams["history"].clone());
+            assert!(is.stream == was.stream && is.data == was.data, "{site}");
+        }
+    }
+}
+
+#[test]
+fn the_receipt_of_a_removed_stream_does_not_pass_for_one_that_has_its_name() {
+    let mut mesh = running();
+    fs::write(mesh.path("receipt"), save(&mesh, "sender", "history", 2)).unwrap();
+    let verify = "receipt verify --root-key root.pub --stream history --charter sender/charter receipt";
+    assert_eq!(mesh.succeed(verify, ""), "position 2\n");
+    for site in ["sender", "receiver"] {
+        mesh.kill(site);
+        mesh.configure(site, |config| drop(config.endpoint.as_mut().unwrap().streams.remove("history")));
+        fs::remove_file(mesh.path(site).join("history.stream")).unwrap();
+        fs::remove_dir_all(mesh.path(site).join("data/stream-history")).unwrap();
+    }
+    mesh.succeed("stream add history --from sender", "");
+    mesh.fail(verify, "", "it is of another stream named history");
+}
+
+#[test]
+fn the_check_refuses_streams_that_share_a_folder() {
+    let cases = [
+        (None, Some("config.anchor"), "is also the"),
+        (Some("data/stream-results"), None, "is also the"),
+        (None, Some("data/inside"), "which it must outlast"),
+    ];
+    for (data, anchor, complaint) in cases {
+        let mesh = init();
+        mesh.configure("sender", |config| {
+            let own = config.endpoint.as_mut().unwrap().streams.get_mut("history").unwrap();
+            (own.data, own.anchor) = (data.map(Into::into), anchor.map(Into::into));
+        });
+        mesh.fail("check --config sender/config.toml", "", complaint);
+    }
+}
+
+#[test]
+fn a_topologys_streams_are_checked_as_init_would_and_none_is_named_twice() {
+    let (mesh, own) = (Mesh::empty("tcp"), r#"{"from": "sender"}"#);
+    let many = Vec::from_iter((0..8).map(|number| format!(r#""s{number}": {own}"#))).join(", ");
+    let cases = [
+        (format!(r#""Results": {own}"#), "cannot name a further stream"),
+        (r#""a": {"from": "r0"}"#.to_owned(), "and not from r0"),
+        (many, "at most 8 streams"),
+        (format!(r#""a": {own}, "a": {{"from": "receiver"}}"#), "two streams are named"),
+    ];
+    for (streams, complaint) in cases {
+        let links = r#"[["sender", "r0"], ["r0", "receiver"]]"#;
+        fs::write(mesh.path("t.json"), format!(r#"{{"relays": 1, "links": {links}, "streams": {{{streams}}}}}"#))
+            .unwrap();
+        mesh.fail("check --topology t.json", "", complaint);
+        mesh.fail("init --topology t.json --dir new", "", complaint);
+    }
+}
+
+#[test]
+fn a_group_refuses_too_many_readers_in_each_stream_that_it_receives() {
+    let mesh = Mesh::init_planned(3, super::declare);
+    for (name, _, to) in STREAMS.into_iter().skip(1) {
+        mesh.configure(to, |config| {
+            let own = config.endpoint.as_mut().unwrap().streams.get_mut(name).unwrap();
+            own.stream.readers = (0..1000).map(|number| format!("reader-{number}")).collect();
+        });
+        mesh.fail(
+            &format!("check --config {to}/config.toml"),
+            "",
+            &format!("too long for a group in the stream {name}"),
+        );
+    }
 }

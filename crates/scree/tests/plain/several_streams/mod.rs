@@ -1,8 +1,11 @@
 //! Streams beside `main`, as gRPC clients see them.
 
+mod ageing;
 mod commands;
 mod groups;
+mod growth;
 mod isolation;
+mod opening;
 
 use std::fs;
 use std::net::TcpStream;
