@@ -189,7 +189,8 @@ impl Opener {
         let ([disk, anchor], site) = ((self.lock_folders)(config)?, &self.tenant.config);
         let papers = papers.of_stream([disk.clone(), anchor.clone()])?;
         let (own, mains) = (config.endpoint()?, site.endpoint()?);
-        let floor = Floor::new((&own.data, &own.stream), (&[mains.data.clone(), anchor_path(site)?], &mains.stream))?;
+        let of_main = [mains.data.clone(), anchor_path(site).unwrap_or_else(|_| mains.data.clone())];
+        let floor = Floor::new((&own.data, &own.stream), (&of_main, &mains.stream))?;
         Ok(([floor.guard(disk), anchor], papers, Some(floor)))
     }
 

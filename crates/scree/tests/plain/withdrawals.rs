@@ -39,6 +39,22 @@ fn a_sender_that_has_lost_its_key_accepts_nothing_and_says_so_until_that_is_undo
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\n");
 }
 
+/// A lone sender's term is the same afterwards, but it has forgotten who waits for answers.
+#[test]
+fn a_producer_that_was_idle_through_a_withdrawal_and_its_undoing_gets_its_answers() {
+    let mesh = enrolled_mesh("tcp");
+    let mut producer = Process::start(&mesh, "send");
+    producer.feed("first\n");
+    wait_until("it is saved", || mesh.status("sender")["saved_through"] == 1);
+    keygen(&mesh, "spare");
+    member(&mesh, "replace sender --key spare.pub");
+    mesh.fail(&publish(&mesh, "sender", "--force"), "", "an endpoint that keeps its key");
+    member(&mesh, "undo --restore-keys");
+    publish_to_all(&mesh, "--force");
+    producer.feed("second\n");
+    producer.succeed();
+}
+
 #[test]
 fn an_endpoint_that_has_lost_all_record_starts_only_with_a_charter_installed() {
     let mut mesh = enrolled_mesh("tcp");

@@ -178,7 +178,7 @@ fn a_sender_whose_writes_fail_does_not_count_the_receivers_downtime() -> Outcome
     let begin_outage = |world: &mut World| {
         world.receiver.kill();
         world.sites[0].host.disk.set_capacity(Some(world.sites[0].host.disk.used_bytes()));
-        world.twins.guests.push("filler");
+        world.followers.clear();
         assert_eq!(sender(world).handle_submit("filler", 1, &[[7; 50_000]]), None);
         world.run_until("a full disk", |world| sender_report(world).state == State::StorageFailed)
     };

@@ -145,6 +145,25 @@ fn a_leader_that_cannot_open_a_stream_makes_way_and_neither_site_allows_the_loss
     await_well(&mesh);
 }
 
+/// Each member has one further stream, but no other member could serve the leader's.
+#[test]
+fn a_stream_without_a_majority_does_not_keep_the_lead_with_a_member_that_lacks_another() {
+    let mut mesh = running();
+    let [leader, next, last] = mesh.await_whole(SENDERS);
+    for (member, name) in [(next, "results"), (last, "results"), (leader, "history")] {
+        mesh.kill(member);
+        let folder = mesh.path(member).join(format!("data/stream-{name}"));
+        fs::remove_dir_all(&folder).and_then(|()| fs::write(&folder, "no folder")).unwrap();
+        mesh.start(member);
+        wait_until("main is whole", || {
+            mesh.run(&format!("status --stream main {}", mesh.at(&SENDERS)), "").status.success()
+        });
+    }
+    let handover = format!("group handover --to {leader} {}", mesh.at(&SENDERS));
+    wait_until("it leads", || mesh.run(&handover, "").status.success());
+    save(&mesh, "history", "sender", 2);
+}
+
 #[test]
 fn a_member_that_cannot_open_main_still_counts_in_the_other_streams() {
     let mut mesh = running();

@@ -26,12 +26,10 @@ fn about_to_grow(is_rotated: bool) -> Mesh {
     }
     mesh.kill("receiver");
     wait_until("it is accepted", || accept(&mesh, "history", 2));
-    let keys = ["sender.1", "sender.2"].map(|member| {
-        fs::create_dir(mesh.path(member)).unwrap();
-        mesh.make_key(member)
-    });
-    let addresses = |above: &[u16]| above.iter().map(|it| format!("127.0.0.1:{}", mesh.first_port + it)).join(",");
-    let places = format!("--addresses {} --peer-addresses {}", addresses(&[20, 21]), addresses(&[22, 23, 24]));
+    let keys = ["sender.1", "sender.2"].map(|member| mesh.make_key(member));
+    let spare_port = Mesh::empty("tcp").first_port;
+    let addresses = |above: &[u16]| above.iter().map(|it| format!("127.0.0.1:{}", spare_port + it)).join(",");
+    let places = format!("--addresses {} --peer-addresses {}", addresses(&[0, 1]), addresses(&[2, 3, 4]));
     mesh.succeed(&format!("member grow sender --keys {} {places}", keys.join(",")), "");
     mesh.run(&format!("{publish} --wait 0"), "");
     wait_until("it has heard", || mesh.log("sender").contains("joins its group at its next start"));
