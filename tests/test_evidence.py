@@ -24,7 +24,7 @@ def lists_all(admin: str, cases: list[str]) -> bool:
     return all(case in listed for case in cases)
 
 
-def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: ExitStack, folder: Path) -> None:
+def convict_without_mains_folders(stack: ExitStack, folder: Path) -> tuple[Mesh, list[str]]:
     routes = [["sender", relay, "receiver"] for relay in RELAYS]
     mesh = Mesh(stack, folder, routes, 1000, streams={"history": {"from": "sender", "class": "live"}})
     site, table = folder / "mesh/sender", "[endpoint.streams.history]\n"
@@ -47,8 +47,23 @@ def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: E
         mesh.inject("corrupt", relays=RELAYS, **{"as": {"kind": "cook", "one_in": 20}})
         eventually(lambda: [producer.send(bytes(1000)) for _ in range(50)] and convicted())
         mesh.inject("heal", relays=RELAYS)
-    cases = convicted()
+    return mesh, convicted()
+
+
+def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: ExitStack, folder: Path) -> None:
+    mesh, cases = convict_without_mains_folders(stack, folder)
     eventually(lambda: lists_all(mesh.receiver_admin, cases))
+
+
+def test_it_also_outlasts_a_crash_while_the_receiver_is_away(stack: ExitStack, folder: Path) -> None:
+    (mesh, cases), site = convict_without_mains_folders(stack, folder), folder / "mesh/sender"
+    mesh.inject("kill", nodes=["receiver"])
+    eventually(lambda: any(it.stat().st_size > 0 for it in site.glob("history-anchor/cases/*")))
+    mesh.inject("kill", nodes=["sender"])
+    (site / "data").unlink()
+    (site / "away").rename(site / "data")
+    mesh.inject("start", nodes=["sender"], disk="kept")
+    eventually(lambda: any(lists_all(mesh.sender_admin, [case]) for case in cases))
 
 
 @pytest.mark.parametrize(("does_it_cross", "code", "words"), [(True, 0, "convicted after"), (False, 1, "may lack")])

@@ -25,6 +25,10 @@ int mkdir(const char *path, int mode) {
     hang(path);
     return ((int (*)(const char *, int))dlsym(RTLD_NEXT, "mkdir"))(path, mode);
 }
+void *opendir(const char *path) {
+    hang(path);
+    return ((void *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
+}
 int open64(const char *path, int flags, int mode) {
     hang(path);
     return ((int (*)(const char *, int, int))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
@@ -62,3 +66,14 @@ def test_a_drain_reaches_the_other_stream_and_says_so(sites: Sites) -> None:
     result = run_scree("drain", "--at", at)
     assert result.returncode == 1 and "it holds in control; in main, the anchor's disk" in result.stderr
     assert json.loads(run_scree("status", "--json", "--stream", "control", "--at", at).stdout)["intake_closed"]
+
+
+def test_a_start_goes_on_without_main_and_takes_it_up_once_it_answers(sites: Sites, folder: Path) -> None:
+    sites.kill("sender")
+    sites.start("sender")
+    with scree.Producer(sites.sender_api, "desk", stream="control") as producer:
+        producer.send(b"open")
+    assert "anchor hangs" in run_scree("status", "--at", sites.endpoint("sender")["admin"]).stdout
+    (folder / "hung").unlink()
+    with scree.Producer(sites.sender_api, "desk") as producer:
+        producer.send(b"close")

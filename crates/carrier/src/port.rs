@@ -61,6 +61,11 @@ impl Port {
         }
     }
 
+    /// Whether all of this stream's items have arrived, apart from its backfills.
+    pub fn is_delivered(self, mesh_endpoint: &MeshEndpoint) -> bool {
+        mesh_endpoint.is_idle(self.flows[Lane::Live])
+    }
+
     fn frame(self, item: Rope) -> Rope {
         if let Some(Badge { id, .. }) = self.badge { wrap(Header::Item(id), &item) } else { item }
     }

@@ -138,6 +138,10 @@ impl<R: Driven> Driver<R> {
         self.news.send(events).expect("the thread for news never ends");
     }
 
+    pub fn port(&self) -> Port {
+        self.port
+    }
+
     pub fn set_packet_gap(&self, gap: Duration) {
         self.packet_gap_us.store(gap.as_micros() as u64, Ordering::Relaxed);
     }

@@ -46,6 +46,7 @@ pub use self::folders::data::{
     lock_used_anchor, make_units_anchor,
 };
 pub use self::folders::growth::starts_as_member;
+pub use self::folders::hung::without_hung_folders;
 pub use self::folders::rehearsal::rehearse_start;
 pub use self::folders::shown_stop::last_shown_stop;
 use self::hosted::Hosted;

@@ -234,7 +234,11 @@ impl<R: Role> Parts<R> {
             let ability = if is_of_main { self.hosted.ability() } else { 0 };
             self.watch.set_way(lines.clone(), crawl.rate(), ability);
             let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());
-            self.driver.inspect(|role, _| role.leadership().seated.set_fitness(fitness));
+            let are_readers_disputed = self.watch.are_readers_disputed();
+            self.driver.inspect(|role, _| {
+                role.leadership().seated.set_fitness(fitness);
+                role.leadership().seated.set_readers_disputed(are_readers_disputed);
+            });
             self.watch.note_profile(self.node, profile.clone());
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
             let Some((routes, silence)) = lead else {

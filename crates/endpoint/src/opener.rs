@@ -28,8 +28,8 @@ use crate::hosted::{Hosted, Open, Planned, Service, Slot};
 use crate::kafka::{Gate, Kafka, Port};
 use crate::member::{self, Parts};
 use crate::papers::Papers;
-use crate::site::fence;
 use crate::site::premises::{LockFolders, Premises, Tenant};
+use crate::site::{case_shelter, fence};
 use crate::stream::{Site, Stream};
 use crate::watch::Watch;
 
@@ -102,7 +102,7 @@ impl Opener {
             let tenant = Tenant { identity: self.hosted.identity(), ..self.tenant.clone() };
             let [disk, anchor] = (self.lock_folders)(&tenant.config)?;
             tenant.open_on([disk.clone(), anchor])?;
-            self.premises.exclusions.copy_to(disk)?;
+            self.premises.exclusions.copy_to(disk, &|| true)?;
             tracing::warn!("main's folders can be used again, and this endpoint starts again on them");
             Err(process::start_again())
         })
@@ -147,6 +147,7 @@ impl Opener {
         let run = || {
             if !listed.is_main() {
                 keep_usual_folders(listed.clone())?;
+                case_shelter::start(config, self.premises.exclusions.clone(), self.premises.folders.is_err())?;
             }
             floor.map(|floor| self.runtime.spawn(review(floor, stream.driver.clone(), self.hosted.clone())));
             start()?;

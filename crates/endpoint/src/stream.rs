@@ -11,7 +11,7 @@ use scree_log::Disk;
 use scree_mesh::MeshEndpoint;
 use scree_net::{Clock, Handle, Identity};
 use scree_node::{Config, key_notes};
-use scree_stream::{Seated, Store};
+use scree_stream::{Endpoint, Seated, Store};
 
 use crate::driver::{Driver, Role};
 use crate::folders::data::{anchor_path, note_format, open_stream};
@@ -73,6 +73,8 @@ impl<R: Role> Stream<R> {
         let mut leadership = Leadership::new(config.node, seated, site.peers.clone());
         leadership.stream = endpoint.stream.declaration.as_ref().map(|it| it.name.clone());
         leadership.set_aside(site.roster.is_some() && leadership.stream.is_some());
+        // Until the other members have said what their configs have.
+        leadership.seated.set_readers_disputed(site.roster.is_some());
         let role = R::new(leadership, &endpoint.stream);
         let (driver, start_driver) = Driver::new(role, &store, (site.mesh_endpoint.clone(), site.port), site.clock);
         let (data, log, led) = (endpoint.data.clone(), store.log().clone(), driver.clone());

@@ -41,6 +41,9 @@ pub trait Endpoint {
     /// Whether this process lets clients reach the stream. It holds until the next call, and before the first it does not.
     fn set_served(&mut self, _is_served: bool) {}
 
+    /// The same for whether the members of a receiver's group differ in whom pruning waits for. Nothing is pruned then.
+    fn set_readers_disputed(&mut self, _are_disputed: bool) {}
+
     /// The same for whether a probe of this end's disk fails or hangs. A full disk does neither.
     fn set_disk_dead(&mut self, _is_dead: bool) {}
 }
@@ -62,6 +65,10 @@ pub trait Machine: Endpoint + Sized {
     fn is_stopped(&self) -> bool;
     /// Messages have waited seconds for their receipts, as the sender last found.
     fn is_late(&self) -> bool;
+    /// Asks the far end of this stream for a sign of life, unless a question is open already.
+    fn ask_far_end(&mut self, now: Instant);
+    /// When the question that is open was asked. A sender also asks by itself.
+    fn unanswered_since(&self) -> Option<Instant>;
 
     /// How far it takes its log to be on disk.
     fn synced_position(&self) -> u64 {

@@ -3,6 +3,7 @@
 pub mod data;
 pub mod flush;
 pub mod growth;
+pub mod hung;
 pub mod rehearsal;
 pub mod room;
 pub mod shown_stop;

@@ -146,8 +146,17 @@ impl CaseMirror {
     /// Returns the cases that are to be stored.
     pub fn handle_note(&mut self, now: Instant, note: Note) -> Vec<Case> {
         match note {
-            Note::Digest(digest) => self.owes_choice |= !self.is_sender && digest != self.digest(),
-            Note::Question => self.owes_choice = true,
+            Note::Digest(_) if self.is_sender => {}
+            Note::Digest(digest) if digest == self.digest() => {
+                (self.copied, self.ask_by) = (self.chosen.keys().copied().collect(), None);
+            }
+            Note::Digest(_) | Note::Question => {
+                self.owes_choice = true;
+                // No digest may ever match, and so show the receiver that its own have crossed.
+                if !self.is_sender && !self.is_copied() {
+                    self.ask_by.get_or_insert(now + QUESTION_GAP_MAX);
+                }
+            }
             Note::Chosen(theirs) => {
                 self.owes_choice |= self.is_sender && theirs.iter().any(|id| !self.chosen.contains_key(id));
                 (self.copied, self.theirs) = (theirs.clone(), theirs);
@@ -159,6 +168,7 @@ impl CaseMirror {
                     .filter(|case| self.is_wanted(case) && self.is_proven(case) && self.take(now, case))
                     .collect_vec();
                 self.theirs.extend(cases.iter().map(|(exclusion, _)| CaseId::of(exclusion)));
+                self.copied.extend(cases.iter().map(|(exclusion, _)| CaseId::of(exclusion)));
                 return cases;
             }
         }
@@ -309,6 +319,17 @@ mod tests {
             }
         }
         notes
+    }
+
+    #[test]
+    fn the_receiver_knows_whether_its_cases_have_crossed_in_each_session() {
+        let mut ends = [true, false].map(End::new);
+        ends[0].store(Instant::START, &[offence(0, 1)]);
+        ends[1].store(Instant::START, &[offence(1, 1)]);
+        for (is_cut, copied) in [(true, 0), (false, 2), (true, 0), (false, 2)] {
+            meet(&mut ends, || is_cut);
+            assert_eq!(ends[1].0.copied_count(), copied);
+        }
     }
 
     #[test]

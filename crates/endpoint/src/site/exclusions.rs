@@ -20,7 +20,7 @@ use tokio_stream::{Stream, StreamExt};
 use super::case_exchange::{CaseExchange, CaseId, Update};
 use super::casebook::{Case, Casebook, Entry, Index, VOLUME_CASES_MAX, decode_case};
 use super::peers::{Gossip, Peers};
-use super::spare_casebook::{SpareCasebook, copy_missing};
+use super::spare_casebook::{SpareCasebook, copy_missing, for_missing};
 
 /// Beyond this many that wait for the clerk or for the disk, a conviction is dropped. A relay that goes on offending
 /// is convicted again.
@@ -112,9 +112,18 @@ impl Exclusions {
         self.inputs.try_send(Input::Case(case.into())).ok();
     }
 
-    /// Gives another data folder the cases that it lacks, and returns once they are safe there.
-    pub fn copy_to(&self, disk: Arc<dyn Disk>) -> io::Result<()> {
-        copy_missing(&self.index(), &mut Casebook::open(disk, VOLUME_CASES_MAX, unix_s())?, &|| true)
+    /// Gives another folder the cases that it lacks, and returns once they are safe there.
+    pub fn copy_to(&self, disk: Arc<dyn Disk>, has_room: &dyn Fn() -> bool) -> io::Result<()> {
+        copy_missing(&self.index(), &mut Casebook::open(disk, VOLUME_CASES_MAX, unix_s())?, has_room)
+    }
+
+    /// Takes in the cases of another casebook.
+    pub fn take_from(&self, disk: Arc<dyn Disk>) -> io::Result<()> {
+        let other = Casebook::open(disk, VOLUME_CASES_MAX, unix_s())?;
+        for_missing(other.index(), &self.index(), |cases| {
+            cases.into_iter().for_each(|case| _ = self.inputs.send(Input::Case(case.into())));
+            Ok(())
+        })
     }
 
     pub(super) fn index(&self) -> Arc<Index> {
@@ -142,7 +151,7 @@ impl Exclusions {
         self.copied.store(count, Ordering::Relaxed);
     }
 
-    /// Only a leading sender finds out what the far end has.
+    /// Only a leader finds out what the far end has.
     pub fn case_counts(&self) -> CaseCounts {
         CaseCounts { copied: self.copied.load(Ordering::Relaxed), listed: self.count() }
     }

@@ -3,6 +3,7 @@
 pub mod case_exchange;
 mod case_mirror;
 pub mod case_post;
+pub mod case_shelter;
 mod casebook;
 pub mod exclusions;
 pub mod fence;

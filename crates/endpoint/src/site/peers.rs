@@ -66,7 +66,7 @@ pub enum Answer {
 /// What a member says of itself.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Profile {
-    /// The named readers in its config.
+    /// The named readers in its config, and whether it drops what they have not confirmed.
     pub readers: BTreeSet<String>,
     /// Those that its config or its folders know of, beside `main`, whose profile alone has this and the next.
     pub streams: BTreeSet<String>,

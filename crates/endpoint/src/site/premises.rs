@@ -13,7 +13,7 @@ use scree_node::Config;
 use super::exclusions::Exclusions;
 use super::peers::Peers;
 use crate::folders::data::anchor_path;
-use crate::folders::upgrade;
+use crate::folders::{hung, upgrade};
 use crate::known_streams::KnownStreams;
 use crate::papers::Papers;
 
@@ -48,6 +48,7 @@ impl Folders {
         config: &Config,
         lock: impl Fn(&Config) -> Result<[Arc<dyn Disk>; 2]> + Send + Sync + 'static,
     ) -> Result<Folders> {
+        let lock = move |config: &Config| hung::check(config).and_then(|()| lock(config));
         match lock(config) {
             Err(error) if !concerns_only_main(config, &error) => Err(error),
             of_main => Ok(Folders { of_main, lock: Arc::new(lock) }),

@@ -65,16 +65,21 @@ fn open_or_begin(anchor: &Arc<dyn Disk>) -> io::Result<Casebook> {
     }
 }
 
-/// Reads every volume of both.
 pub fn copy_missing(from: &Index, to: &mut Casebook, has_room: &dyn Fn() -> bool) -> io::Result<()> {
-    let entries = (0..to.index().volumes()).map(|number| to.index().volume(number)).flatten_ok();
+    for_missing(from, &to.index().clone(), |cases| {
+        check_room(has_room).and_then(|()| to.add(&cases, unix_s()).map(drop))
+    })
+}
+
+/// Shows the cases that only `from` has, a volume at a time. Reads every volume of both.
+pub fn for_missing(from: &Index, other: &Index, mut take: impl FnMut(Vec<Case>) -> io::Result<()>) -> io::Result<()> {
+    let entries = (0..other.volumes()).map(|number| other.volume(number)).flatten_ok();
     let mut known: HashSet<_> = entries.map_ok(|entry| id(&entry)).try_collect()?;
     for number in 0..from.volumes() {
         let missing = from.volume(number)?.into_iter().filter(|entry| known.insert(id(entry)));
         let cases: Vec<_> = missing.map(|(_, place)| decode_case(&place.read()?)).try_collect()?;
         if !cases.is_empty() {
-            check_room(has_room)?;
-            to.add(&cases, unix_s())?;
+            take(cases)?;
         }
     }
     Ok(())

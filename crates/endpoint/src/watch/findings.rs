@@ -18,6 +18,8 @@ pub const UNCOPIED_EVIDENCE: &str = "evidence_uncopied";
 const SILENCE_S: f32 = 1.5;
 /// Exceeds the silence by more than a survey's age, so that a stall is never put down to slowness for want of news.
 const STALL_S: f64 = 3.0;
+/// A bulk stream's answer waits behind the backlogs of the others.
+const ANSWER_S_MAX: f64 = 10.0;
 /// Work in the background yields to the stream, so on a slow disk it takes far longer than a commit.
 const CHORE_S_MAX: f64 = 30.0;
 /// One read for a client may search a whole segment.
@@ -34,6 +36,8 @@ const SPANS_SHOWN_MAX: usize = 3;
 const PRODUCERS_WARNING: usize = PRODUCERS_MAX / 4;
 
 pub struct Facts<'a> {
+    /// Findings name the sites, whichever way the stream goes.
+    pub site: NodeId,
     pub report: &'a Report,
     /// With this member's name.
     pub group: Option<(NodeId, &'a Group)>,
@@ -46,7 +50,6 @@ pub struct Facts<'a> {
     pub ages: Ages,
     pub probe_failure: Option<&'a str>,
     pub has_anchor_moved: bool,
-    /// Of a sender's site.
     pub has_uncopied_evidence: bool,
     pub disk_free_bytes: Option<u64>,
     /// The thread that the next sample waits for.
@@ -70,12 +73,10 @@ pub struct Ages {
     /// Of the oldest read that is under way for a client.
     pub read_s: f64,
     pub probe_s: f64,
-    /// How long [`is_all_delivered`] has held.
-    pub delivered_s: f64,
-}
-
-pub fn is_all_delivered(survey: &Survey) -> bool {
-    survey.undelivered_bytes == 0 && survey.silence_s <= SILENCE_S
+    /// For how long the far site has had all that this stream has sent, if it has.
+    pub delivered_s: Option<f64>,
+    /// For how long the far site has been heard, while this stream's end there has left a question open.
+    pub unanswered_s: f64,
 }
 
 pub(super) fn is_heard(survey: &Survey) -> bool {
@@ -99,7 +100,7 @@ impl Facts<'_> {
         }
         let hold_up = self.stuck().or_else(|| match self.group {
             Some((own, group)) if group.leader != Some(own) => group.no_leader(own),
-            _ => self.silence().or_else(|| self.catching_up()).or_else(|| self.stall()),
+            _ => self.silence().or_else(|| self.catching_up()).or_else(|| self.stall()).or_else(|| self.far_stream()),
         });
         let first = [
             self.storage().or_else(|| self.full_disk()),
@@ -151,7 +152,7 @@ impl Facts<'_> {
     }
 
     fn refused_far_end(&self) -> Option<Finding> {
-        let far_end = if self.is_sender() { "receiver" } else { "sender" };
+        let far_end = self.far_site();
         let cause = match self.report.is_far_roster_old {
             true => {
                 "its members run under an earlier charter. Give them the newest, or stop them if they were replaced"
@@ -170,7 +171,7 @@ impl Facts<'_> {
 
     fn hung_disk(&self) -> Option<Finding> {
         let Ages { commit_s, chore_s, read_s, probe_s, .. } = self.ages;
-        let end = if self.is_sender() { "sender" } else { "receiver" };
+        let end = self.site;
         if commit_s > STALL_S {
             let cause = format!("the {end}'s disk has yet to finish a write");
             return Some(critical("disk_hangs", format!("Nothing new can be saved: after {commit_s:.0} s, {cause}.")));
@@ -198,7 +199,7 @@ impl Facts<'_> {
 
     fn silence(&self) -> Option<Finding> {
         let Survey { silence_s, misheard, neighbours_up, .. } = *self.survey.filter(|survey| !is_heard(survey))?;
-        let far_end = if self.is_sender() { "receiver" } else { "sender" };
+        let far_end = self.far_site();
         let silence = format!("The {far_end} has not been heard for {silence_s:.0} s");
         if misheard {
             let cause = "It runs another version, or its charter lacks this endpoint's key.";
@@ -206,7 +207,7 @@ impl Facts<'_> {
             return Some(critical("not_understood", words));
         }
         // The receiver does not test its own links.
-        Some(if neighbours_up == 0 && self.is_sender() {
+        Some(if neighbours_up == 0 && self.site == NodeId::SENDER {
             let advice = "Either this site's network is down, or this endpoint's key has been retired.";
             critical("no_neighbours", format!("{silence}, and no neighbouring relay answers. {advice}"))
         } else {
@@ -229,7 +230,8 @@ impl Facts<'_> {
         let is_working = self.report.state == State::Running && self.ages.commit_s <= STALL_S;
         let window = self.window.filter(|window| window.oldest_s > STALL_S && is_working)?;
         let stall = format!("Nothing has been saved for {:.0} s", window.stalled_s);
-        let trickle = "the receiver answers, but hardly any data gets through the mesh";
+        let (own, far) = (self.site, self.far_site());
+        let trickle = format!("the {far} answers, but hardly any data gets through the mesh");
         Some(if window.stalled_s <= STALL_S {
             match self.delivery_s().filter(|&delivery_s| delivery_s > DELIVERY_S_MAX) {
                 Some(delivery_s) => critical("trickle", format!("What waits will take {delivery_s:.0} s: {trickle}.")),
@@ -239,19 +241,28 @@ impl Facts<'_> {
                 }
             }
         } else if self.report.synced_through == self.report.saved_through {
-            critical("disk_hangs", format!("{stall}: the sender's disk has yet to finish a write."))
-        } else if self.survey?.undelivered_bytes > 0 {
+            critical("disk_hangs", format!("{stall}: the {own}'s disk has yet to finish a write."))
+        } else if self.survey.and(Some(self.ages.delivered_s))?.is_none() {
             critical("trickle", format!("{stall}: {trickle}."))
-        } else if self.ages.delivered_s >= STALL_S {
-            let cause = "the receiver has the messages, but signs no receipt. Its disk may be full; see its status";
+        } else if self.ages.delivered_s >= Some(STALL_S) {
+            let cause =
+                format!("the {far} has the messages, but signs no receipt. Its disk may be full; see its status");
             critical("receiver_not_saving", format!("{stall}: {cause}."))
         } else {
-            critical("awaiting_receipt", format!("{stall}, and the messages have only just reached the receiver."))
+            critical("awaiting_receipt", format!("{stall}, and the messages have only just reached the {far}."))
         })
     }
 
+    /// The survey counts the bytes of all streams.
     fn delivery_s(&self) -> Option<f64> {
-        Some(self.survey?.undelivered_bytes as f64 / self.window?.saved_bytes_per_s?)
+        let window = self.window?;
+        Some((self.survey?.undelivered_bytes as u64).min(window.bytes) as f64 / window.saved_bytes_per_s?)
+    }
+
+    fn far_stream(&self) -> Option<Finding> {
+        let (far, unanswered_s) = (self.far_site(), Some(self.ages.unanswered_s).filter(|&it| it > ANSWER_S_MAX)?);
+        let silence = format!("The {far} is heard, but has not answered in this stream for {unanswered_s:.0} s.");
+        Some(critical("far_stream_silent", format!("{silence} It may be unable to open the stream; see its status.")))
     }
 
     fn refusal(&self) -> Option<Finding> {
@@ -348,10 +359,10 @@ impl Facts<'_> {
     }
 
     fn uncopied_evidence(&self) -> Option<Finding> {
-        let words = "The receiver may lack the newest evidence. Give up this site only once it has it, or after you \
-                     have fetched what `/exclusions` lists.";
+        let advice = "Give up this site only once it has it, or after you have fetched what `/exclusions` lists.";
+        let words = format!("The {} may lack the newest evidence. {advice}", self.far_site());
         let leads = self.group.is_none_or(|(own, group)| group.leader == Some(own));
-        (self.has_uncopied_evidence && leads).then(|| warning(UNCOPIED_EVIDENCE, words.to_owned()))
+        (self.has_uncopied_evidence && leads).then(|| warning(UNCOPIED_EVIDENCE, words))
     }
 
     fn expiry(&self) -> Option<Finding> {
@@ -363,6 +374,10 @@ impl Facts<'_> {
         let fill =
             format!("The stream keeps {names} producers' names for good, and refuses new ones at {PRODUCERS_MAX}.");
         Some(warning("many_names", format!("{fill} Have programs reuse or date their names, and check the clocks.")))
+    }
+
+    fn far_site(&self) -> NodeId {
+        if self.site == NodeId::SENDER { NodeId::RECEIVER } else { NodeId::SENDER }
     }
 
     fn is_sender(&self) -> bool {
@@ -386,6 +401,7 @@ mod tests {
     fn reasons(report: Report, window: Option<&Window>, survey: Option<&Survey>, ages: Ages) -> String {
         let (report, first_expiry) = (&report, &Expiry { unix_s: u32::MAX.into(), what: String::new() });
         let facts = Facts {
+            site: NodeId::SENDER,
             report,
             group: None,
             first_expiry,
@@ -441,6 +457,20 @@ mod tests {
             let report = Report { synced_through: 1, ..running() };
             reasons(report, Some(&window), Some(&survey), Ages { delivered_s, ..Ages::default() })
         };
-        assert_eq!([reasons(1.0), reasons(4.0)], ["awaiting_receipt", "receiver_not_saving"]);
+        assert_eq!([reasons(Some(1.0)), reasons(Some(4.0))], ["awaiting_receipt", "receiver_not_saving"]);
+    }
+
+    #[test]
+    fn the_backlog_of_another_stream_is_not_taken_for_this_ones() {
+        let survey = Survey { undelivered_bytes: 1 << 30, ..crate::driver::tests::fresh_survey() };
+        let reasons = |stalled_s, delivered_s| {
+            let mut window = Window::default();
+            (window.oldest_s, window.stalled_s, window.messages_max, window.bytes_max) = (20.0, stalled_s, 10, 1000);
+            (window.bytes, window.saved_bytes_per_s) = (100, Some(50.0));
+            let report = Report { synced_through: 1, ..running() };
+            reasons(report, Some(&window), Some(&survey), Ages { delivered_s, ..Ages::default() })
+        };
+        let found = [reasons(1.0, None), reasons(20.0, Some(4.0)), reasons(20.0, None)];
+        assert_eq!(found, ["behind", "receiver_not_saving", "trickle"]);
     }
 }

@@ -112,7 +112,7 @@ impl Group {
 
     fn other_readers(&self) -> Option<Finding> {
         let names = names(self.members.iter().filter(|it| it.has_other_readers))?;
-        let advice = "Make them the same, since a leader that lacks a name prunes what that reader has not confirmed.";
+        let advice = "Or `drop_unconfirmed` does. Nothing is pruned until you make them the same.";
         Some(warning("readers_differ", format!("`readers` differs between this member and {names}. {advice}")))
     }
 

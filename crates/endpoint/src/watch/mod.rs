@@ -28,7 +28,7 @@ use std::time::{Duration, Instant};
 
 use crate::access::Handles;
 use anyhow::Result;
-use scree_base::NodeId;
+use scree_base::{Incarnation, NodeId};
 use scree_log::Log;
 use scree_mesh::{MeshEndpoint, Survey};
 use scree_net::Handle;
@@ -37,7 +37,7 @@ use scree_node::checkup::{Checkup, Overview};
 use scree_node::expiry::unix_s;
 use scree_node::process::advice_for;
 use scree_node::{Config, reload};
-use scree_stream::{Endpoint, Report, State};
+use scree_stream::{Endpoint, Machine, Report, State};
 use serde::Serialize;
 use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{MissedTickBehavior, timeout};
@@ -106,8 +106,10 @@ struct Samples {
     taken_at: Instant,
     /// The thread that was last asked for a sign of life.
     awaited: &'static str,
-    /// Since when every survey has found the far end in touch, and in possession of all that was sent.
+    /// Since when every survey has found the far site in touch, and also in possession of all that this stream has sent.
+    heard_since: Option<Instant>,
     delivered_since: Option<Instant>,
+    far_incarnation: Option<Incarnation>,
     /// Since when the far end has been heard, while no neighbour has answered a call.
     unanswered_since: Option<Instant>,
     report: Report,
@@ -147,7 +149,9 @@ impl<R: Role> Watch<R> {
         let samples = Mutex::new(Samples {
             taken_at: Instant::now(),
             awaited: "watch",
+            heard_since: None,
             delivered_since: None,
+            far_incarnation: None,
             unanswered_since: None,
             report: Report::default(),
             survey: None,
@@ -164,7 +168,7 @@ impl<R: Role> Watch<R> {
         let noted = papers.clone();
         Ok(Arc::new(Watch {
             shown_stop: ShownStop::open(config)?,
-            readers: endpoint.stream.readers.iter().cloned().collect(),
+            readers: profiles::readers_of(&endpoint.stream),
             kafka: endpoint.kafka.clone(),
             reader_lag_s_max: endpoint.stream.reader_lag_seconds,
             kafka_crowding,
@@ -231,23 +235,28 @@ impl<R: Role> Watch<R> {
         let intake_closed = self.driver.inspect(|role, _| self.papers.intake.is_closed(&role.leadership().seated));
         let readers = self.reader_lags(&report);
         let (refused_plain_client, given_up) = (self.refused_plain_client(&report), self.given_up(&report));
+        let unanswered =
+            self.driver.inspect(|role, now| Some(now - role.leadership().seated.leader()?.unanswered_since()?));
         let probe = self.probe.read();
         let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
-        let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
+        let delivered_s = samples.delivered_since.map(|since| (samples.taken_at - since).as_secs_f64());
+        let heard = samples.heard_since.map(|since| samples.taken_at - since);
+        let unanswered_s = unanswered.min(heard).unwrap_or_default().as_secs_f64();
         let disjoint_paths = samples.paths.filter(|_| samples.survey.is_some());
         let cases = self.exclusions.case_counts();
         let findings = Facts {
+            site: self.node.end(),
             report: &report,
             group: group.as_ref().map(|group| (self.node, group)),
             first_expiry: &first_expiry,
             window: window.as_ref(),
             survey: samples.survey.as_deref(),
             disjoint_paths,
-            ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
+            ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s, unanswered_s },
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
-            has_uncopied_evidence: window.is_some() && self.further_stream.is_none() && cases.copied < cases.listed,
+            has_uncopied_evidence: self.further_stream.is_none() && cases.copied < cases.listed,
             disk_free_bytes: probe.free_bytes,
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
@@ -325,14 +334,22 @@ impl<R: Role> Watch<R> {
         }
         self.samples().awaited = "mesh";
         let (reply, survey) = oneshot::channel();
-        mesh_endpoint
-            .call(|mesh_endpoint, now| drop(reply.send(mesh_endpoint.is_leading().then(|| mesh_endpoint.survey(now)))));
-        let survey = survey.await.ok().flatten();
+        let port = self.driver.port();
+        mesh_endpoint.call(move |it, now| {
+            reply.send((it.is_leading().then(|| it.survey(now)), port.is_delivered(it), it.far_incarnation())).ok();
+        });
+        let (survey, is_delivered, far_incarnation) = survey.await.unwrap_or_default();
         self.samples().awaited = "watch";
-        self.sample(survey);
+        // The far site may have come back without this stream.
+        if std::mem::replace(&mut self.samples().far_incarnation, far_incarnation)
+            .is_some_and(|it| Some(it) != far_incarnation)
+        {
+            self.driver.drive(|role, now| role.leadership().seated.leader_mut().map(|it| it.ask_far_end(now)));
+        }
+        self.sample(survey, is_delivered);
     }
 
-    fn sample(&self, survey: Option<Survey>) {
+    fn sample(&self, survey: Option<Survey>, is_delivered: bool) {
         let mut waits = Waits::default();
         self.driver.inspect(|role, _| role.gauge().map(|gauge| gauge.swap_waits(&mut waits)));
         self.note_committed();
@@ -340,10 +357,12 @@ impl<R: Role> Watch<R> {
         self.driver.drive(|role, _| role.machine().set_disk_dead(is_disk_dead));
         let (report, window) = self.read_stream();
         let mut samples = self.samples();
-        let is_delivered = survey.as_ref().is_some_and(findings::is_all_delivered);
-        samples.delivered_since = is_delivered.then(|| samples.delivered_since.unwrap_or_else(Instant::now));
+        let is_heard = survey.as_ref().is_some_and(findings::is_heard);
+        samples.heard_since = is_heard.then(|| samples.heard_since.unwrap_or_else(Instant::now));
+        samples.delivered_since =
+            (is_heard && is_delivered).then(|| samples.delivered_since.unwrap_or_else(Instant::now));
         samples.routing = survey.as_ref().map(Routing::from);
-        let is_unanswered = survey.as_ref().is_some_and(findings::is_heard) && self.reloader.is_unanswered();
+        let is_unanswered = is_heard && self.reloader.is_unanswered();
         samples.unanswered_since = is_unanswered.then(|| samples.unanswered_since.unwrap_or_else(Instant::now));
         samples.survey = survey.map(Arc::new);
         samples.add_second(report, window.as_ref(), &waits);

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use scree_base::{Incarnation, NodeId};
 use scree_group::{Fitness, Seat};
 use scree_mesh::Line;
-use scree_stream::Endpoint;
+use scree_stream::{Endpoint, Settings};
 
 use super::findings::{PROBE_S_MAX, READ_S_MAX};
 use super::roll_call::Roll;
@@ -18,6 +18,12 @@ use crate::site::peers::Profile;
 const PROFILE_AGE_MAX: Duration = Duration::from_secs(3);
 /// A member is behind if it lacks what was committed at the first of so many samples, which is three seconds ago.
 const COMMITTED_SAMPLES: usize = 4;
+
+/// For [`Profile::readers`]. No reader's name begins with a space.
+pub fn readers_of(settings: &Settings) -> BTreeSet<String> {
+    let dropping = (settings.drop_unconfirmed && !settings.readers.is_empty()).then(|| " drop_unconfirmed".to_owned());
+    settings.readers.iter().cloned().chain(dropping).collect()
+}
 
 #[derive(Default)]
 pub struct Profiles {
@@ -81,6 +87,12 @@ impl<R: Role> Watch<R> {
     pub fn profiles_of_others(&self) -> impl Iterator<Item = (Seat, Profile)> {
         let others = self.last_roll().profiles.into_iter().filter(|&(member, _)| member != self.node);
         others.map(|(member, profile)| (member.seat().into(), profile))
+    }
+
+    /// Unless a majority has been heard, and all that were have this member's `readers` and `drop_unconfirmed`.
+    pub fn are_readers_disputed(&self) -> bool {
+        let others = Vec::from_iter(self.profiles_of_others());
+        others.len() < self.incarnations().len() / 2 || others.iter().any(|(_, it)| it.readers != self.readers)
     }
 
     /// What an earlier incarnation has said was of a disk that may be gone.

@@ -37,7 +37,7 @@ enum Links {
 
 impl Node {
     pub fn run_endpoint(self, role: NodeId) -> Result<()> {
-        let config = self.prepare(|node| node.end() == role)?;
+        let config = scree_endpoint::without_hung_folders(self.prepare(|node| node.end() == role)?)?;
         let identity = scree_node::catch_up::identity(&config)?;
         config.endpoint()?.check_exposure()?;
         if scree_endpoint::starts_as_member(&config, &identity) {

@@ -371,7 +371,9 @@ impl Receiver {
             echo: Echo { senders: session_state.asked, receivers: self.readers.asked },
             confirmed: self.backfiller.confirmed,
             limits: self.backfiller.receivers_limits,
-            holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting || !self.can_be_read(),
+            holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting
+                || !self.can_be_read()
+                || self.are_readers_disputed,
             remark: self
                 .backfiller
                 .stop()

@@ -212,6 +212,10 @@ impl<E: Machine> Endpoint for Seated<E> {
         self.endpoint_mut().set_served(is_served);
     }
 
+    fn set_readers_disputed(&mut self, are_disputed: bool) {
+        self.endpoint_mut().set_readers_disputed(are_disputed);
+    }
+
     fn set_disk_dead(&mut self, is_dead: bool) {
         self.endpoint_mut().set_disk_dead(is_dead);
     }

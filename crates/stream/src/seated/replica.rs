@@ -55,6 +55,7 @@ pub struct Replica<E> {
     pub fitness: Fitness,
     /// For each term's machine.
     is_served: bool,
+    are_readers_disputed: bool,
     /// They go ahead of the machine's.
     calls: VecDeque<MeshCall>,
     /// Of the last input.
@@ -121,6 +122,7 @@ impl<E: Machine> Replica<E> {
             first_recovery_epoch: None,
             fitness: Fitness::Fit,
             is_served: false,
+            are_readers_disputed: false,
             calls: VecDeque::new(),
             now,
             identity,
@@ -253,6 +255,7 @@ impl<E: Machine> Replica<E> {
         let forgotten_drain = Drain::forgotten(self.applied.notes.drain, recollection, self.was_drained);
         self.role = Some(Role::Leader(Reign::new(term, machine, forgotten_drain).into()));
         self.set_served(self.is_served);
+        self.set_readers_disputed(self.are_readers_disputed);
         self.calls.push_back(MeshCall::Lead(term));
     }
 
@@ -503,6 +506,11 @@ impl<E: Machine> Endpoint for Replica<E> {
     fn set_served(&mut self, is_served: bool) {
         self.is_served = is_served;
         self.reign_mut().into_iter().for_each(|reign| reign.machine.set_served(is_served));
+    }
+
+    fn set_readers_disputed(&mut self, are_disputed: bool) {
+        self.are_readers_disputed = are_disputed;
+        self.reign_mut().into_iter().for_each(|reign| reign.machine.set_readers_disputed(are_disputed));
     }
 
     fn set_disk_dead(&mut self, is_dead: bool) {

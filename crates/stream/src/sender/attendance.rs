@@ -33,7 +33,13 @@ impl Attendance {
         let opened_at = *self.opened_at.get_or_insert(now);
         let last = self.answered_at.unwrap_or(opened_at);
         let gap = (last - opened_at).clamp(ATTENDANCE_GAP_MIN.max(gap_max / 4), gap_max);
-        if self.question.is_none() && now >= last + gap {
+        if now >= last + gap {
+            self.ask(now, asked);
+        }
+    }
+
+    pub fn ask(&mut self, now: Instant, asked: &mut u32) {
+        if self.question.is_none() {
             *asked = asked.wrapping_add(1);
             self.question = Some((*asked, now));
         }
@@ -49,6 +55,10 @@ impl Attendance {
             }
         }
         self.served_since = is_serving.then(|| self.served_since.unwrap_or(now));
+    }
+
+    pub fn unanswered_since(&self) -> Option<Instant> {
+        self.question.map(|(_, asked_at)| asked_at)
     }
 
     pub fn has_time_to_spend(&self, now: Instant) -> bool {

@@ -12,7 +12,7 @@ use super::isolation::give_own_volumes;
 use super::{STREAMS, accept, declare, leave_out, message, read, submit};
 use crate::access::client;
 use crate::groups::{End, RECEIVERS, SENDERS, guard_members};
-use crate::mesh::{Mesh, Process, advised_order, wait_until};
+use crate::mesh::{Mesh, Process, advised_order, lines, wait_until};
 
 fn members(site: &str) -> End {
     if site == "sender" { SENDERS } else { RECEIVERS }
@@ -143,6 +143,34 @@ fn a_leader_that_cannot_open_a_stream_makes_way_and_neither_site_allows_the_loss
     fs::remove_file(&folder).unwrap();
     wait_until("the drain is undone", || mesh.run(&format!("drain --undo {}", mesh.at(&SENDERS)), "").status.success());
     await_well(&mesh);
+}
+
+#[test]
+fn a_leader_drops_nothing_unconfirmed_that_the_other_members_would_keep() {
+    let mut mesh = Mesh::init_planned(3, declare);
+    let configure = |mesh: &Mesh, member, drop_unconfirmed| {
+        mesh.configure(member, |it| {
+            let own = &mut it.endpoint.as_mut().unwrap().streams.get_mut("history").unwrap().stream;
+            (own.readers, own.keep_bytes, own.segment_bytes) = (vec!["gateway".into()], Some(0), 1 << 10);
+            own.drop_unconfirmed = drop_unconfirmed;
+        });
+    };
+    RECEIVERS.into_iter().for_each(|member| configure(&mesh, member, member == "receiver"));
+    mesh.start_groups();
+    let handover = format!("group handover --to receiver {}", mesh.at(&RECEIVERS));
+    wait_until("it leads", || mesh.run(&handover, "").status.success());
+    let send = format!("send --stream history --to {}", mesh.apis("sender"));
+    (0..5).for_each(|_| drop(mesh.succeed(&send, &lines(1..=5))));
+    wait_until("it is warned of", || status(&mesh, &RECEIVERS).1.contains("`drop_unconfirmed`"));
+    let read = format!("read --stream history --at {}", mesh.apis("receiver"));
+    assert_eq!(mesh.succeed(&read, "").lines().count(), 25);
+
+    for member in &RECEIVERS[1..] {
+        mesh.kill(member);
+        configure(&mesh, member, true);
+        mesh.start(member);
+    }
+    wait_until("it is pruned", || String::from_utf8_lossy(&mesh.run(&read, "").stderr).contains("no longer kept"));
 }
 
 /// Each member has one further stream, but no other member could serve the leader's.

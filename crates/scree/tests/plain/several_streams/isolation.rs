@@ -152,6 +152,21 @@ fn a_main_whose_log_cannot_be_opened_holds_up_no_other_stream() {
     assert!(mesh.get("receiver", "/metrics").1.contains("scree_health 2\n"));
 }
 
+/// Nothing is sent, and the far site answers in the mesh. Only `scree status` asks it anything.
+#[test]
+fn a_stream_that_is_closed_at_the_far_site_does_not_pass_for_healthy_at_either_end() {
+    let mut mesh = running();
+    ["data", "data/stream-results"].iter().for_each(|folder| {
+        damage_checkpoint(&mut mesh, "receiver", folder);
+        mesh.start("receiver");
+    });
+    let is_silent = |path| mesh.get("sender", path).1.contains("far_stream_silent");
+    wait_until("both are named", || is_silent("/streams/main/status") && is_silent("/streams/results/status"));
+    assert!(!is_silent("/streams/history/status"));
+    assert!(mesh.get("sender", "/streams/results/status").1.contains("The receiver is heard"));
+    assert_eq!(mesh.get("sender", "/healthz").0, 503);
+}
+
 /// Moves a node's further streams out of `main`'s folders.
 pub fn give_own_volumes(mesh: &Mesh, node: &str) {
     mesh.configure(node, |config| {
