@@ -13,7 +13,7 @@ use scree_stream::{
 };
 
 use crate::clients::Asker;
-use crate::{Channel, Dice, Keys, Parcel};
+use crate::{Channel, Dice, Keys, Parcel, switch};
 
 /// A mesh endpoint repeats its status for ever.
 const STATUS_PERIOD: Duration = Duration::from_millis(100);
@@ -127,7 +127,7 @@ impl<E: Role> Host<E> {
         self.anchor.crash_after(None);
         let disks: Disks = [Arc::new(self.disk.clone()), Arc::new(self.anchor.clone())];
         let keep_bytes = self.keeps_nothing.then_some(0).or(settings.keep_bytes);
-        let settings = Settings { keep_bytes, ..settings.clone() };
+        let settings = Settings { keep_bytes, ..switch::apply(settings) };
         let (mut endpoint, store) = E::start(disks, self.own_keys.as_ref().unwrap_or(keys), settings, dice.random())?;
         endpoint.set_served(true);
         let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];

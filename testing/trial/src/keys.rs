@@ -6,6 +6,8 @@ use scree_base::{Authority, Charter, NodeId, PublicKey, Seat, SecretKey, Topolog
 use scree_group::{Holder, Roster};
 use scree_stream::{Declaration, Role, Settings};
 
+use crate::switch;
+
 const ENDS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
 
 #[derive(Clone)]
@@ -22,7 +24,7 @@ pub struct Keys {
 
 impl Keys {
     pub fn for_stream(settings: &Settings) -> Keys {
-        Keys::from_seeds(settings.site_of(Role::Sender), [vec![1], vec![2]])
+        Keys::from_seeds(switch::apply(settings).site_of(Role::Sender), [vec![1], vec![2]])
     }
 
     pub fn of(&self, end: NodeId) -> (&Verified<Charter>, SecretKey) {

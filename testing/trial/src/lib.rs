@@ -15,6 +15,7 @@ mod keys;
 mod nemesis;
 mod plan;
 mod salvage;
+pub mod switch;
 mod tally;
 mod trial;
 mod world;

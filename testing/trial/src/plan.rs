@@ -8,7 +8,7 @@ use scree_base::NodeId;
 use scree_log::SimDisk;
 use scree_stream::{Declaration, Settings, found_keeping, found_with_id};
 
-use crate::{Dice, keys};
+use crate::{Dice, keys, switch};
 
 pub const STORM: Duration = Duration::from_secs(20);
 pub const CALM_MAX: Duration = Duration::from_secs(600);
@@ -44,9 +44,12 @@ pub fn draw_settings(seed: u64, dice: &mut Dice) -> Settings {
 /// On new disks.
 pub fn found(disks: [&SimDisk; 2], settings: &Settings, dice: &mut Dice) {
     let disks = disks.map(|disk| Arc::new(disk.clone()) as _);
-    let founded = match &settings.declaration {
-        Some(declaration) => found_with_id(disks, declaration.id, DATED_PRODUCERS_MAX),
-        None => found_keeping(disks, dice.random(), DATED_PRODUCERS_MAX),
+    let founded = match settings.declaration.as_ref().map(|it| it.id).ok_or_else(|| dice.random()) {
+        Ok(id) => found_with_id(disks, id, DATED_PRODUCERS_MAX),
+        Err(seed) => match switch::declaration() {
+            Some(declaration) => found_with_id(disks, declaration.id, DATED_PRODUCERS_MAX),
+            None => found_keeping(disks, seed, DATED_PRODUCERS_MAX),
+        },
     };
     founded.expect("they are new");
 }

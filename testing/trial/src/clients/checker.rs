@@ -61,7 +61,7 @@ impl Checker {
         let (twin_stream, twin_output) = Default::default();
         Checker {
             root,
-            stream_name: settings.declaration.as_ref().map_or(MAIN, |it| &it.name).to_owned(),
+            stream_name: crate::switch::apply(settings).declaration.as_ref().map_or(MAIN, |it| &it.name).to_owned(),
             window: settings.window_messages,
             producers,
             stream: Vec::new(),

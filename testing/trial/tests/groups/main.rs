@@ -5,6 +5,7 @@ mod deposed;
 mod disks;
 mod drains;
 mod failovers;
+mod further_streams;
 mod gateways;
 mod salvage;
 mod seeds;

@@ -8,6 +8,7 @@ mod clones;
 mod credit;
 mod damage;
 mod damaged_anchors;
+mod further_streams;
 mod histories;
 mod inputs;
 mod leases;

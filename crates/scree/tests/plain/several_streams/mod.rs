@@ -6,6 +6,7 @@ mod groups;
 mod growth;
 mod isolation;
 mod opening;
+mod stories;
 
 use std::fs;
 use std::net::TcpStream;

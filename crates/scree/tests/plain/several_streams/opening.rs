@@ -11,7 +11,7 @@ use super::{STREAMS, read, running, save};
 use crate::mesh::{Mesh, wait_until};
 
 /// In one step, since an empty folder would be made in between.
-fn exchange(mesh: &Mesh, one: &str, other: &str) {
+pub fn exchange(mesh: &Mesh, one: &str, other: &str) {
     renameat_with(CWD, mesh.path(one), CWD, mesh.path(other), RenameFlags::EXCHANGE).unwrap();
 }
 
