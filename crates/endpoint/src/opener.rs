@@ -20,7 +20,7 @@ use crate::admin::{self, Admin};
 use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
-use crate::folders::growth::retire_former_anchor;
+use crate::folders::former_anchor::retire_former_anchor;
 use crate::folders::rehearsal::cannot_grow;
 use crate::folders::room::Floor;
 use crate::folders::streams::keep_usual_folders;

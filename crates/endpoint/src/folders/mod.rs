@@ -2,6 +2,7 @@
 
 pub mod data;
 pub mod flush;
+pub mod former_anchor;
 pub mod growth;
 pub mod hung;
 pub mod rehearsal;

@@ -11,7 +11,7 @@ use scree_node::{SiteStream, folder};
 use scree_stream::{Machine, OpenError, Receiver, Role, Seated, Sender};
 
 use super::data::{anchor_path, is_earlier};
-use super::growth::retire_former_anchor;
+use super::former_anchor::retire_former_anchor;
 use super::streams::cannot_open;
 use crate::folders::OpenLone;
 

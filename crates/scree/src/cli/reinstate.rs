@@ -101,7 +101,7 @@ impl Reinstate {
         become_owner_of(data).with_context(|| format!("cannot act as the owner of {}", data.display()))?;
         // Even a stream that it could not open is the running endpoint's.
         for data in config.configured_streams().iter().flat_map(SiteStream::data) {
-            ensure!(!folder::is_locked(&data), "another process is using the data folder {}", data.display());
+            ensure!(!folder::is_locked(&data), "another process is using this data folder: {}", data.display());
         }
         if let (None, Some(id)) = (&self.stream, self.stop) {
             let mut others = config.endpoint()?.streams.keys();

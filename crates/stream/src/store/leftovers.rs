@@ -8,8 +8,8 @@ use scree_log::{Disk, LooseFile, LooseRecords, Record, Ring, Span, Spans};
 
 use super::anchor::Anchor;
 use super::kept::Kept;
-use super::member::checkpoint_in;
 use super::reach::Reach;
+use super::state::checkpoint_in;
 use super::unsaved::Noted;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;

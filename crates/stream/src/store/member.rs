@@ -7,7 +7,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use scree_base::Malformed;
 use scree_group::{Hooks, Label, OnDamage, Snapshot};
 use scree_log::{Disk, Log, Origin};
 
@@ -19,7 +18,8 @@ use super::member_anchor::MemberAnchor;
 use super::memory::{Memory, gone_through};
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
-use super::{Head, OpenError, Recovered, Store, check_streams, decode_state, growth, invalid, lock};
+use super::state::checkpoint_in;
+use super::{Head, OpenError, Recovered, Store, check_streams, growth, lock};
 use crate::Role;
 use crate::Settings;
 use crate::backfill::Backfiller;
@@ -179,10 +179,4 @@ impl Hooks for InStep<'_> {
     fn with_room_for_batches(&self, write: &dyn Fn() -> io::Result<()>) -> io::Result<()> {
         self.store.0.reserve.spend_batch_room_on(write)
     }
-}
-
-pub fn checkpoint_in(snapshot: &Snapshot) -> io::Result<Option<Checkpoint>> {
-    let fits = |checkpoint: &Checkpoint| checkpoint.mark.position == snapshot.point.position;
-    let read = || decode_state(&snapshot.state).ok().map(|(_, it)| it).filter(fits).ok_or_else(|| invalid(Malformed));
-    (!snapshot.is_blank()).then(read).transpose()
 }

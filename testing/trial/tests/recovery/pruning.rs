@@ -173,12 +173,30 @@ fn a_stream_that_runs_and_is_not_served_does_not_age_at_either_end() -> Outcome 
     demand_no_ageing(set_aside, false).and_then(|()| demand_no_ageing(set_aside, true))
 }
 
+/// The receiver runs throughout, and refuses every reader.
+#[test]
+fn a_stream_that_has_stopped_does_not_age() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    world.followers.clear();
+    world.sites[0].host.kill();
+    let (own, other) = (world.sites[0].host.disk.clone(), &mut World::new(2, by_age(), 3));
+    offer(other, 300).and_then(|()| drain(other))?;
+    restart_sender_on(world, other.sites[0].host.disk.snapshot());
+    world.run_until("a stop", |world| matches!(read(world, 1, false), Err(ReadError::Stopped(_))))?;
+    world.run_for(2 * KEEP)?;
+    restart_sender_on(world, own);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.run_for(A_WHILE)?;
+    assert_eq!(watermarks(world), [0, 0]);
+    Ok(())
+}
+
 #[test]
 fn a_sender_whose_writes_fail_does_not_count_the_receivers_downtime() -> Outcome {
     let begin_outage = |world: &mut World| {
         world.receiver.kill();
         world.sites[0].host.disk.set_capacity(Some(world.sites[0].host.disk.used_bytes()));
-        world.followers.clear();
+        (world.followers, world.twins.guests) = (Vec::new(), vec!["early", "filler"]);
         assert_eq!(sender(world).handle_submit("filler", 1, &[[7; 50_000]]), None);
         world.run_until("a full disk", |world| sender_report(world).state == State::StorageFailed)
     };
