@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use scree_base::{Authority, Charter, NodeId, PublicKey, Seat, SecretKey, Topology, Verified};
 use scree_group::{Holder, Roster};
-use scree_stream::{Declaration, Role, Settings};
+use scree_stream::{Role, Settings};
 
+use crate::root::root_key;
 use crate::switch;
 
 const ENDS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
@@ -99,12 +100,4 @@ impl Default for Keys {
 /// It is its own inverse.
 fn site_of(end: NodeId, from: NodeId) -> NodeId {
     Role::of(end, NodeId::SENDER).site(from)
-}
-
-pub fn sign(declaration: Declaration) -> Verified<Declaration> {
-    root_key().sign(declaration).verify(&root_key().public().signing).expect("it was just signed")
-}
-
-fn root_key() -> SecretKey {
-    SecretKey::from_seed([0; 32])
 }

@@ -14,6 +14,7 @@ mod host;
 mod keys;
 mod nemesis;
 mod plan;
+mod root;
 mod salvage;
 pub mod switch;
 mod tally;

@@ -8,7 +8,7 @@ use scree_base::NodeId;
 use scree_log::SimDisk;
 use scree_stream::{Declaration, Settings, found_keeping, found_with_id};
 
-use crate::{Dice, keys, switch};
+use crate::{Dice, root, switch};
 
 pub const STORM: Duration = Duration::from_secs(20);
 pub const CALM_MAX: Duration = Duration::from_secs(600);
@@ -35,7 +35,7 @@ pub fn draw_settings(seed: u64, dice: &mut Dice) -> Settings {
         parity: seed >= FIRST_SEED_WITH_PARITY,
         declaration: (seed >= FIRST_SEED_OF_FURTHER_STREAMS).then(|| {
             let from = if seed.is_multiple_of(2) { NodeId::SENDER } else { NodeId::RECEIVER };
-            keys::sign(Declaration::draw("further", from, dice).expect("the name and the site are sound"))
+            root::sign(Declaration::draw("further", from, dice).expect("the name and the site are sound"))
         }),
         ..Settings::default()
     }

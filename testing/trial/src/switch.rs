@@ -7,7 +7,7 @@ use rand::SeedableRng;
 use scree_base::{NodeId, Verified};
 use scree_stream::{Declaration, Settings};
 
-use crate::{Dice, keys};
+use crate::{Dice, root};
 
 /// Names the site that sends the stream.
 const VARIABLE: &str = "SCREE_TRIAL_STREAM_FROM";
@@ -20,7 +20,7 @@ pub fn apply(settings: &Settings) -> Settings {
 /// Takes the place of `main` in every world of this process, if the switch is set.
 pub fn declaration() -> Option<Verified<Declaration>> {
     let from = env::var(VARIABLE).ok()?.parse().expect("it names a site");
-    Some(keys::sign(Declaration::draw("further", from, &mut Dice::seed_from_u64(0)).expect("it names a site")))
+    Some(root::sign(Declaration::draw("further", from, &mut Dice::seed_from_u64(0)).expect("it names a site")))
 }
 
 /// Runs this program's tests again with the switch set, apart from those whose names have any of `skipped`.

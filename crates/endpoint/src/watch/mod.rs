@@ -345,9 +345,7 @@ impl<R: Role> Watch<R> {
         let (survey, is_delivered, far_incarnation) = survey.await.unwrap_or_default();
         self.samples().awaited = "watch";
         // The far site may have come back without this stream.
-        if std::mem::replace(&mut self.samples().far_incarnation, far_incarnation)
-            .is_some_and(|it| Some(it) != far_incarnation)
-        {
+        if std::mem::replace(&mut self.samples().far_incarnation, far_incarnation) != far_incarnation {
             self.driver.drive(|role, now| role.leadership().seated.leader_mut().map(|it| it.ask_far_end(now)));
         }
         self.sample(survey, is_delivered);

@@ -22,7 +22,8 @@ pub fn grow<E: Side>(world: &mut World, seats: usize) {
 
 /// Starts the first seat on a disk that crashes after so many changes. Says whether that came too late.
 fn start_and_crash<E: Side>(world: &mut World, changes: u32, is_anchor: bool) -> bool {
-    let (keys, settings, mut dice) = (world.keys.clone(), world.settings.clone(), world.dice.clone());
+    let (keys, settings, mut dice) =
+        (world.keys.clone(), scree_trial::switch::apply(&world.settings), world.dice.clone());
     let host = &mut E::of(world).hosts[0];
     host.disk.create(FORMAT).unwrap();
     let disk = if is_anchor { host.anchor.clone() } else { host.disk.clone() };
