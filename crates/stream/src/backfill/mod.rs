@@ -396,6 +396,11 @@ impl Backfiller {
         !self.inventory.held.within(spans).is_empty()
     }
 
+    /// It lacks saved messages that only the far end can give.
+    pub fn needs_far_end(&self) -> bool {
+        !self.holes.is_empty() && !self.open_holes().without(&self.offered()).is_empty()
+    }
+
     /// Pruning waits for a named reader that has a hole ahead.
     pub fn has_unconfirmed_holes(&self) -> bool {
         self.first_unconfirmed_hole().is_some()

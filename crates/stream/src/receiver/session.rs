@@ -62,7 +62,7 @@ impl Receiver {
             self.is_left |= standing.is_anchored && standing.generation > self.anchoring.lineage.anchor;
             return;
         };
-        (self.is_left, self.is_out_of_step) = (false, false);
+        (self.is_left, self.is_out_of_step, self.heard_at) = (false, false, now);
         self.outbox.handle_probed(standing.probed);
         session_state.asked = standing.echo.senders;
         standing.inquiry.into_iter().for_each(|inquiry| self.backfiller.handle_inquiry(inquiry));

@@ -173,6 +173,27 @@ fn a_stream_that_runs_and_is_not_served_does_not_age_at_either_end() -> Outcome 
     demand_no_ageing(set_aside, false).and_then(|()| demand_no_ageing(set_aside, true))
 }
 
+/// The receiver serves all that it has, and a live message lies beyond its hole.
+#[test]
+fn what_waits_for_a_backfill_does_not_age_while_the_sender_is_out_of_reach() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    (world.followers, world.forward.bytes_per_s) = (Vec::new(), Some(5_000));
+    world.twins.guests.push("filler");
+    restart_receiver_on(world, SimDisk::default());
+    let end = sender_report(world).saved_through;
+    assert_eq!(sender(world).handle_submit("filler", 1, &[b"live"]), None);
+    world.run_until("the live message", |world| {
+        sender_report(world).saved_through > end && read(world, end + 1, false).is_ok_and(|it| it > 0)
+    })?;
+    (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (true, true);
+    world.run_for(2 * KEEP)?;
+    assert!(!receiver(world).report().missing.is_empty() && watermarks(world) == [0, 0]);
+    (world.forward.weather.is_blocked, world.back.weather.is_blocked, world.forward.bytes_per_s) = (false, false, None);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert_eq!(watermarks(world), [0, 0]);
+    world.run_until("pruning", |world| watermarks(world).iter().all(|&position| position >= end))
+}
+
 /// The receiver runs throughout, and refuses every reader.
 #[test]
 fn a_stream_that_has_stopped_does_not_age() -> Outcome {
