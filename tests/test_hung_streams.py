@@ -69,11 +69,15 @@ def test_a_drain_reaches_the_other_stream_and_says_so(sites: Sites) -> None:
 
 
 def test_a_start_goes_on_without_main_and_takes_it_up_once_it_answers(sites: Sites, folder: Path) -> None:
+    def status() -> subprocess.CompletedProcess[str]:
+        return run_scree("status", "--at", sites.endpoint("sender")["admin"])
+
     sites.kill("sender")
     sites.start("sender")
+    eventually(lambda: "anchor hangs" in status().stdout)
     with scree.Producer(sites.sender_api, "desk", stream="control") as producer:
         producer.send(b"open")
-    assert "anchor hangs" in run_scree("status", "--at", sites.endpoint("sender")["admin"]).stdout
     (folder / "hung").unlink()
+    eventually(lambda: status().returncode == 0)
     with scree.Producer(sites.sender_api, "desk") as producer:
         producer.send(b"close")

@@ -159,7 +159,12 @@ pub(crate) fn folders(config: &Config, charter: &Verified<Charter>) -> Vec<PathB
             let own_data = charter.is_group(config.node).then(|| endpoint.data.clone());
             let usual =
                 || anchor_place::find_usual(config).unwrap_or_else(|_| anchors(config).find(|path| path.is_dir()));
-            let anchor = endpoint.anchor.clone().filter(|path| path.is_dir()).or_else(usual);
+            let anchor = match &endpoint.anchor {
+                Some(chosen) if chosen.is_dir() => Some(chosen.clone()),
+                // It may stand in for a usual one that hangs.
+                Some(chosen) if chosen.try_exists().is_err() => None,
+                _ => usual(),
+            };
             anchor.into_iter().chain(own_data.filter(|path| path.is_dir())).chain([own_folder(config)]).collect()
         }
     }

@@ -183,9 +183,11 @@ fn a_stream_without_a_majority_does_not_keep_the_lead_with_a_member_that_lacks_a
         let folder = mesh.path(member).join(format!("data/stream-{name}"));
         fs::remove_dir_all(&folder).and_then(|()| fs::write(&folder, "no folder")).unwrap();
         mesh.start(member);
-        wait_until("main is whole", || {
-            mesh.run(&format!("status --stream main {}", mesh.at(&SENDERS)), "").status.success()
-        });
+        // A group whose members all restart at once would wait for the one that cannot open it.
+        for whole in ["main", "history"].into_iter().filter(|&it| it != name) {
+            let status = format!("status --stream {whole} {}", mesh.at(&SENDERS));
+            wait_until("it is whole", || mesh.run(&status, "").status.success());
+        }
     }
     let handover = format!("group handover --to {leader} {}", mesh.at(&SENDERS));
     wait_until("it leads", || mesh.run(&handover, "").status.success());
