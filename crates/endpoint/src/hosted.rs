@@ -12,7 +12,7 @@ use scree_carrier::{Badge, Carrier, Input, Port, StatusKey};
 use scree_group::{Member, Roster};
 use scree_net::Identity;
 use scree_node::{Config, SiteStream, StreamFile};
-use scree_stream::{Endpoint, MAIN, Receiver, Report};
+use scree_stream::{Endpoint, MAIN, Receiver};
 use tokio::sync::watch;
 
 use crate::call_error::{CallError, Cause};
@@ -107,8 +107,11 @@ impl Service {
         if let Service::Receiving(service) = self { Some(service) } else { None }
     }
 
-    pub fn report(&self) -> Report {
-        with_driver!(self, driver => driver.report())
+    /// Known from the moment that it is open.
+    pub fn log_bytes(&self) -> u64 {
+        let (Service::Sending(submit::Service { store, .. }) | Service::Receiving(readers::Service { store, .. })) =
+            self;
+        store.log().bytes()
     }
 
     /// Feeds the member, or fails at a lone end.

@@ -22,7 +22,7 @@ use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
 use crate::folders::former_anchor::retire_former_anchor;
 use crate::folders::rehearsal::cannot_grow;
-use crate::folders::room::Floor;
+use crate::folders::room::{Floor, Mains};
 use crate::folders::streams::keep_usual_folders;
 use crate::hosted::{Hosted, Open, Planned, Service, Slot};
 use crate::kafka::{Gate, Kafka, Port};
@@ -181,7 +181,7 @@ impl Opener {
             .join(self.runtime.clone())
     }
 
-    /// A further stream's data folder keeps to its floor.
+    /// A further stream's folders keep to its floor.
     fn take_folders(&self, slot: usize, config: &Config) -> Result<(Disks, Papers, Option<Arc<Floor>>)> {
         let Premises { papers, folders, .. } = &self.premises;
         if let (0, Ok(folders)) = (slot, folders) {
@@ -190,9 +190,10 @@ impl Opener {
         let ([disk, anchor], site) = ((self.lock_folders)(config)?, &self.tenant.config);
         let papers = papers.of_stream([disk.clone(), anchor.clone()])?;
         let (own, mains) = (config.endpoint()?, site.endpoint()?);
-        let of_main = [mains.data.clone(), anchor_path(site).unwrap_or_else(|_| mains.data.clone())];
-        let floor = Floor::new((&own.data, &own.stream), (&of_main, &mains.stream))?;
-        Ok(([floor.guard(disk), anchor], papers, Some(floor)))
+        let has_ring = self.tenant.peers.is_none() && site.role()? == scree_stream::Role::Sender;
+        let mains = Mains { settings: &mains.stream, data: &mains.data, anchor: anchor_path(site).ok(), has_ring };
+        let floor = Floor::new([&own.data, own.anchor.as_ref().unwrap_or(&own.data)], &own.stream, mains)?;
+        Ok((floor.guard([disk, anchor]), papers, Some(floor)))
     }
 
     /// What `main` does for the site as a whole. Gives its part of the admin address.
@@ -245,7 +246,7 @@ fn insist(slot: &Slot, mut untried: Untried, mut attempt: impl FnMut() -> Result
 
 async fn review(floor: Arc<Floor>, driver: Arc<Driver<impl Role>>, hosted: Arc<Hosted>) {
     loop {
-        floor.review(driver.report().log_bytes, hosted.main().map_or(0, |main| main.service.report().log_bytes));
+        floor.review(driver.report().log_bytes, hosted.main().ok().map(|main| main.service.log_bytes()));
         tokio::time::sleep(FLOOR_REVIEW_GAP).await;
     }
 }

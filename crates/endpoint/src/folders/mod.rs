@@ -6,10 +6,12 @@ pub mod former_anchor;
 pub mod growth;
 pub mod hung;
 pub mod rehearsal;
+mod rings;
 pub mod room;
 pub mod shown_stop;
 pub mod streams;
 pub mod upgrade;
+mod yielding;
 
 use std::sync::Arc;
 
