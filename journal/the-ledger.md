@@ -36,3 +36,27 @@ Nor can a pipeline's read end its program when it is killed itself. `doubt.rs`, 
 `cli/read/ledger/simulation` plays one or two gateways for 200 s of faults: restarts, restores that forget a takeover, pauses, stopped and hung programs, cuts, failing and refused reads, and kills.
 Commands take up to 40 s, and the plant fences. It demands that no healthy holder is displaced in mid-command, that no confirmation passes an undone command, that all is done in the end,
 and that heartbeats change no command's time. The ledger is the real one. The library, the receiver and the pipe are models, so `tests/test_leases.py` plays the same cases on real processes.
+
+Seven bugs were planted in the ledger, and each failed it:
+
+| Planted | What failed |
+|---|---|
+| The lease is never kept | A healthy holder lapsed |
+| The reader is not asked while the pipe is full | No gateway went on, and heartbeats changed the commands |
+| A new holder closes no line | No gateway went on |
+| Any new token closes the lines | A healthy holder lapsed |
+| A restart raises no doubt | A confirmation passed an undone command. The first version missed that, since its successors fenced the plant only by doing the command |
+| The lease is kept only for open lines | Heartbeats changed the commands |
+| A heartbeat restarts the time limit | No gateway went on |
+
+## The cost
+
+Seconds for 100,000 messages of 1 KB, as the least and most of three alternating runs of test builds, on four cores of a machine with a load of 60. The load makes them rough.
+
+| Read | 2c3666fd | Now |
+|---|---|---|
+| lasting lines, into `cat` | 0.23 to 0.29 | 0.28 to 0.32 |
+| `--max-age`, into `cat` | 4.2 to 5.9 | 2.8 to 6.8 |
+| `--exclusive --exec` | 13.6 to 16.3 | 12.8 to 16.3 |
+| the same with `--batch 1000` | 2.2 | 2.1 to 2.4 |
+| lasting lines, `--exec` | 0.63 to 0.80 | 0.61 to 0.77 |

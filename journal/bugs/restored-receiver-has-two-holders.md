@@ -29,6 +29,15 @@ from what they had in hand when their lease ran out.
 The successor has died too, and the displaced gateway is a client of its own that ignores its lapsed lease. Both ends are then in exactly
 the state of a plain restart, and the gateway sends what an undisplaced one would. Nor can anybody know what that successor had confirmed. If a grant waited for the sender, no standby would take over in an outage.
 
+Two further mends were built, run against the tests, and dropped:
+
+| Attempt | Outcome |
+|---|---|
+| Refuse a holder that comes with a token from before the restart, and has had more than is done | The expected failure passed. But four other tests failed, since it refuses every gateway that has a command in hand at a plain restart, a failover or a planned move. Its standby then repeats that command, so a common fault pays for a rare one. |
+| Give that holder its old token back, so that the plant goes on refusing it | By reasoning, that stops the skip at a plant with one fence for all. But the libraries and `scree read` tell a possible restore by the new token, so they no longer repeated the batch in hand, and two more tests failed because the token did not rise. At a plant with a fence for each device, they would skip where they now do not. The repeat remains too. |
+
+Only the program hears the plant's refusal. One that stops there, as both sample gateways do, skips nothing.
+
 ## Test
 
 `test_a_receiver_that_is_restored_on_an_idle_stream_takes_nobody_for_the_holder` in `tests/test_handovers.py`.
@@ -38,4 +47,4 @@ Its case with the sender cut off and a silent successor is expected to fail.
 
 The sender's copy is a sync later, and has some 80 bytes more for each exclusive name.
 
-A pipeline has since been [made to wait](../the-last-nine.md#a-takeover-that-a-restore-forgets) as `--exec` does.
+`scree read` waits for the mark of the line in hand, and [pipelines are refused](../the-ledger.md).

@@ -26,6 +26,8 @@ enum Fault {
     Snapshot,
     /// Of the receiver's whole machine, which forgets any takeover since the snapshot.
     Restore,
+    /// A successor has fenced the plant and died, and a restore forgets it.
+    HiddenTakeover,
     /// The whole gateway, as in a suspend.
     Pause,
     StopProgram,
@@ -37,9 +39,9 @@ enum Fault {
     Kill,
 }
 
-const FAULTS: [Fault; 10] = {
+const FAULTS: [Fault; 11] = {
     use Fault::*;
-    [Restart, Snapshot, Restore, Pause, StopProgram, CutOff, FailReads, RefuseRead, Hang, Kill]
+    [Restart, Snapshot, Restore, HiddenTakeover, Pause, StopProgram, CutOff, FailReads, RefuseRead, Hang, Kill]
 };
 
 /// The site checks each takeover and confirmation, and each gateway its time limit.
@@ -48,7 +50,8 @@ fn play(seed: u64, has_heartbeats: bool) -> Site {
     let time_limit = rng.random_bool(0.5).then_some(TIME_LIMIT);
     let terms = Terms { batch: [1, 1, 3][rng.random_range(0..3)], takes_marks: true, is_exclusive: true, time_limit };
     // Without a limit, nothing tells a hung program, or one that a forgotten successor has fenced, from a slow one.
-    let is_playable = |fault: &Fault| time_limit.is_some() || !matches!(fault, Fault::Hang | Fault::Restore);
+    let is_playable =
+        |fault: &Fault| time_limit.is_some() || !matches!(fault, Fault::Hang | Fault::Restore | Fault::HiddenTakeover);
     let faults = Vec::from_iter(FAULTS.into_iter().filter(|_| rng.random_bool(0.6)).filter(is_playable));
     let mut site = Site::new(seed);
     let mut gateways = Vec::from_iter((0..rng.random_range(1..=2)).map(|id| Gateway::new(id, terms, has_heartbeats)));
@@ -65,6 +68,7 @@ fn play(seed: u64, has_heartbeats: bool) -> Site {
                 Fault::Restart => site.restart(until),
                 Fault::Snapshot => site.snapshot(),
                 Fault::Restore => site.restore(until),
+                Fault::HiddenTakeover => site.hide_takeover(until),
                 fault => gateways[target].suffer(fault, until, &mut site),
             }
         }

@@ -80,6 +80,16 @@ impl Site {
         self.restart(at);
     }
 
+    pub fn hide_takeover(&mut self, at: BootTime) {
+        self.holders += 1;
+        self.highest_token = self.token_of(self.holders << 32);
+        self.restart(at);
+    }
+
+    fn token_of(&self, holder: u64) -> String {
+        format!("{:016x}-0-0-{holder:016x}", self.generation)
+    }
+
     pub fn is_holder(&self, token: &str) -> bool {
         self.record.holder.is_some() && self.record.holder == holder_of(token)
     }
@@ -97,7 +107,7 @@ impl Site {
             (self.record.holder, from_position) = (Some(self.holders << 32), self.record.confirmed + 1);
         }
         self.leased_until = self.now + LEASE;
-        Some((format!("{:016x}-0-0-{:016x}", self.generation, self.record.holder?), from_position))
+        Some((self.token_of(self.record.holder?), from_position))
     }
 
     /// Position 0 only renews. Says whether that token is the holder's.
