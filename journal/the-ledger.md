@@ -37,6 +37,9 @@ Nor can a pipeline's read end its program when it is killed itself. `doubt.rs`, 
 Commands take up to 40 s, and the plant fences. It demands that no healthy holder is displaced in mid-command, that no confirmation passes an undone command, that all is done in the end,
 and that heartbeats change no command's time. The ledger is the real one. The library, the receiver and the pipe are models, so `tests/test_leases.py` plays the same cases on real processes.
 
+Its check of takeovers once failed wrongly. A holder had rightly been displaced during a pause, and a restore put it on record again while its program was still at that command.
+Only a holder's first displacement counts now.
+
 Seven bugs were planted in the ledger, and each failed it:
 
 | Planted | What failed |

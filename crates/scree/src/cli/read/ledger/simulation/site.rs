@@ -18,6 +18,8 @@ pub struct Site {
     away_until: BootTime,
     leased_until: BootTime,
     holders: u64,
+    /// A restore may put one of them on record again, but does not give it back what it had in hand.
+    displaced: BTreeSet<u64>,
     highest_token: String,
     done: BTreeSet<u64>,
     /// The holders whose programs are at work on a command, and which nothing has kept from renewing.
@@ -101,7 +103,8 @@ impl Site {
             if self.now < self.leased_until {
                 return None;
             }
-            let victim = self.working.iter().find(|(_, holder)| Some(**holder) == self.record.holder);
+            let loser = self.record.holder.filter(|&holder| self.displaced.insert(holder));
+            let victim = self.working.iter().find(|(_, holder)| Some(**holder) == loser);
             assert_eq!(victim, None, "seed {}: a healthy holder has lapsed in mid-command", self.seed);
             self.holders += 1;
             (self.record.holder, from_position) = (Some(self.holders << 32), self.record.confirmed + 1);
