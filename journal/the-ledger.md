@@ -38,7 +38,8 @@ Commands take up to 40 s, and the plant fences. It demands that no healthy holde
 and that heartbeats change no command's time. The ledger is the real one. The library, the receiver and the pipe are models, so `tests/test_leases.py` plays the same cases on real processes.
 
 Its check of takeovers once failed wrongly. A holder had rightly been displaced during a pause, and a restore put it on record again while its program was still at that command.
-Only a holder's first displacement counts now.
+Only a holder's first displacement counts now. And in one of 4,000 seeds a heartbeat decided a race within one tick, between the program's read and the news of a lease.
+Both outcomes were safe. The read and the program now each run until they rest, and 4,000 seeds pass.
 
 Seven bugs were planted in the ledger, and each failed it:
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
-use rusqlite::{Connection, OptionalExtension, Transaction, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Transaction, TransactionBehavior};
 use scree_api::v1::{Mark, Message, ReadRequest};
 use scree_api::{Event, HEARTBEAT_MS, Reader, is_fenced, reason};
 
@@ -117,7 +117,11 @@ fn open(path: &Path) -> Result<Connection> {
     ensure!(database.path() != Some(""), "it must be a file, to outlast a crash");
     // A consumer that is frozen in a transaction keeps the lock, and its standby must outlast that.
     database.busy_timeout(Duration::from_millis(i32::MAX as u64))?;
-    database.execute_batch(SCHEMA)?;
+    // The switch of a new database to WAL does not wait for another consumer's.
+    while let Err(error) = database.execute_batch(SCHEMA) {
+        ensure!(error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy), error);
+        std::thread::sleep(Duration::from_millis(10));
+    }
     Ok(database)
 }
 

@@ -126,6 +126,20 @@ async fn a_standby_goes_on_where_the_active_consumer_has_died_and_neither_applie
 }
 
 #[tokio::test]
+async fn a_consumer_waits_for_another_that_is_making_the_database() {
+    let dir = tempfile::tempdir().unwrap();
+    let ([_, receiver, _], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));
+    let other = rusqlite::Connection::open(&path).unwrap();
+    other.execute_batch("BEGIN IMMEDIATE").unwrap();
+    let mut consumer = consumer(receiver, &path).args(["--name=grid", "--exclusive"]).spawn().unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(other);
+    let report = BufReader::new(consumer.stdout.take().unwrap()).lines().next();
+    consumer.kill().and_then(|()| consumer.wait()).unwrap();
+    assert_eq!(report.unwrap().unwrap(), "applied through 0");
+}
+
+#[tokio::test]
 async fn a_consumer_outlasts_another_that_is_frozen_in_a_transaction() {
     let dir = tempfile::tempdir().unwrap();
     let ([sender, receiver, _], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));

@@ -13,8 +13,6 @@ use crate::cli::read::format::place_of;
 use crate::cli::read::ledger::{Ledger, Line, Now, Recall, Terms};
 
 const HEARTBEAT: &str = "heartbeat";
-/// In one tick, so that no exchange between the read and its program takes any time.
-const TURNS: usize = 12;
 
 #[derive(Default)]
 pub struct Gateway {
@@ -82,11 +80,12 @@ impl Gateway {
         if self.has_heartbeats && self.reaches(site) && now.0.as_millis().is_multiple_of(250) {
             self.ledger.handle_heartbeat(now, Heartbeat::default());
         }
-        for _ in 0..TURNS {
+        // The read and the program each go on until they rest, so that no race within a tick decides anything.
+        loop {
             self.renew(site);
-            self.take_turn(site);
-            if now >= self.trouble.stopped && !self.is_hung {
-                self.work(site);
+            let may_work = now >= self.trouble.stopped && !self.is_hung;
+            if !(self.take_turn(site) || may_work && self.work(site)) {
+                break;
             }
         }
         let is_healthy = now >= self.trouble.stopped.max(self.trouble.cut_off) + TICK;
@@ -126,15 +125,15 @@ impl Gateway {
         }
     }
 
-    /// In the order that the ledger asks for, as `Delivery` does.
-    fn take_turn(&mut self, site: &mut Site) {
+    /// In the order that the ledger asks for, as `Delivery` does. Says whether anything has happened.
+    fn take_turn(&mut self, site: &mut Site) -> bool {
         self.ledger.handle_held(self.pipe.iter().map(String::len).sum());
         self.reader.keep_lease(self.ledger.keeps_lease());
         if self.ledger.makes_way() {
             self.reader.stand_down();
         }
         if self.ledger.is_over() {
-            return;
+            return false;
         }
         let now = Now { boot: site.now, wall: SystemTime::UNIX_EPOCH };
         if let Some(recall) = self.ledger.recall(now, self.reader.has_lease(site.now)) {
@@ -154,19 +153,21 @@ impl Gateway {
             site.seen.extend(self.in_hand.as_ref().map(|_| "a refused read in mid-command"));
             self.withdraw();
             self.ledger.handle_end(site.now);
-        } else if !self.is_refused && self.ledger.wants_events() {
-            self.ask_reader(site);
+        } else {
+            return !self.is_refused && self.ledger.wants_events() && self.ask_reader(site);
         }
+        true
     }
 
     fn withdraw(&mut self) {
         self.ledger.handle_taken_back(std::mem::take(&mut self.pipe).len());
     }
 
-    fn ask_reader(&mut self, site: &mut Site) {
+    fn ask_reader(&mut self, site: &mut Site) -> bool {
         if !self.reaches(site) || site.now < self.trouble.reads_fail.max(self.trouble.refused) {
             self.is_refused = site.now < self.trouble.refused;
-            return self.reader.stand_down();
+            self.reader.stand_down();
+            return self.is_refused;
         }
         match self.reader.next_event(site) {
             Some(Event::Messages(messages)) => self.ledger.handle_messages(site.now, messages),
@@ -181,12 +182,14 @@ impl Gateway {
                     self.reader.hand_back(passed);
                 }
             }
-            _ => {}
+            _ => return false,
         }
+        true
     }
 
     /// The program prints no mark for a command that the plant refuses, and goes on to its next line.
-    fn work(&mut self, site: &mut Site) {
+    fn work(&mut self, site: &mut Site) -> bool {
+        let is_ready = self.in_hand.as_ref().map_or(!self.pipe.is_empty(), |(_, done_at)| *done_at <= site.now);
         if let Some((place, _)) = self.in_hand.take_if(|(_, done_at)| *done_at <= site.now)
             && site.carry_out(place.token.as_deref().unwrap(), place.position)
         {
@@ -200,6 +203,7 @@ impl Gateway {
             site.deeds.push(Deed::Began(site.now, self.id, place.position));
             self.in_hand = Some((place.clone(), site.now + site.work(place.position)));
         }
+        is_ready
     }
 }
 
