@@ -41,16 +41,16 @@ Its check of takeovers once failed wrongly. A holder had rightly been displaced 
 Only a holder's first displacement counts now. And in one of 4,000 seeds a heartbeat decided a race within one tick, between the program's read and the news of a lease.
 Both outcomes were safe. The read and the program now each run until they rest, and 4,000 seeds pass.
 
-Seven bugs were planted in the ledger, and each failed it:
+Seven bugs were planted in the ledger, and it finds six:
 
 | Planted | What failed |
 |---|---|
 | The lease is never kept | A healthy holder lapsed |
-| The reader is not asked while the pipe is full | No gateway went on, and heartbeats changed the commands |
+| The reader is not asked while the pipe is full | No gateway went on |
 | A new holder closes no line | No gateway went on |
-| Any new token closes the lines | A healthy holder lapsed |
+| Any new token closes the lines | A confirmation passed an undone command |
 | A restart raises no doubt | A confirmation passed an undone command. The first version missed that, since its successors fenced the plant only by doing the command |
-| The lease is kept only for open lines | Heartbeats changed the commands |
+| The lease is kept only for open lines, and not for those that wait | Nothing. It showed only as a race within one tick, which the model no longer plays |
 | A heartbeat restarts the time limit | No gateway went on |
 
 ## The cost

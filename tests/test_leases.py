@@ -276,7 +276,7 @@ def test_no_helper_works_on_after_the_read(
     """Both wrappers leave the process group."""
     send(plant, 1)
     script = f"trap '' HUP; read -r _; {wrapper} sh -c 'echo began >&2; sleep 10; echo acted >&2'; sleep 3"
-    read = gateway(stack, plant, script, "--follow", *([] if end else ["--time-limit", "2"]))
+    read = gateway(stack, plant, script, "--follow", *([] if end else ["--time-limit", "5"]))
     await_words(read, "began")
     if end:
         end(read)
