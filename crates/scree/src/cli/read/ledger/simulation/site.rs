@@ -18,6 +18,8 @@ pub struct Site {
     away_until: BootTime,
     leased_until: BootTime,
     holders: u64,
+    /// A restore may put one of them on record again, but does not give it back what it had in hand.
+    displaced: BTreeSet<u64>,
     highest_token: String,
     done: BTreeSet<u64>,
     /// The holders whose programs are at work on a command, and which nothing has kept from renewing.
@@ -80,6 +82,16 @@ impl Site {
         self.restart(at);
     }
 
+    pub fn hide_takeover(&mut self, at: BootTime) {
+        self.holders += 1;
+        self.highest_token = self.token_of(self.holders << 32);
+        self.restart(at);
+    }
+
+    fn token_of(&self, holder: u64) -> String {
+        format!("{:016x}-0-0-{holder:016x}", self.generation)
+    }
+
     pub fn is_holder(&self, token: &str) -> bool {
         self.record.holder.is_some() && self.record.holder == holder_of(token)
     }
@@ -91,13 +103,14 @@ impl Site {
             if self.now < self.leased_until {
                 return None;
             }
-            let victim = self.working.iter().find(|(_, holder)| Some(**holder) == self.record.holder);
+            let loser = self.record.holder.filter(|&holder| self.displaced.insert(holder));
+            let victim = self.working.iter().find(|(_, holder)| Some(**holder) == loser);
             assert_eq!(victim, None, "seed {}: a healthy holder has lapsed in mid-command", self.seed);
             self.holders += 1;
             (self.record.holder, from_position) = (Some(self.holders << 32), self.record.confirmed + 1);
         }
         self.leased_until = self.now + LEASE;
-        Some((format!("{:016x}-0-0-{:016x}", self.generation, self.record.holder?), from_position))
+        Some((self.token_of(self.record.holder?), from_position))
     }
 
     /// Position 0 only renews. Says whether that token is the holder's.
