@@ -214,6 +214,7 @@ impl Arbiter {
         };
         *turn = Turn {
             bar: policies.of(next.layer).bar(history),
+            debt: next.debt + std::mem::take(&mut history.lessons.stall).min(next.credit / 2),
             joint_debt: turn.joint_debt.filter(|_| turn.layer.max(next.layer) < Layer::Flooding),
             backlog_bytes: monitor.latest.backlog_bytes(),
             record_rate: history.record_rate(),

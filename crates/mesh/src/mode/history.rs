@@ -43,6 +43,8 @@ pub struct Lessons {
     pub is_cut_off: bool,
     /// That turn has ended an outage, or was the first and far slower than the router used to be.
     pub favours_router: bool,
+    /// The stall in which that turn ended, as far as the next one has yet to take it on as a debt.
+    pub stall: Duration,
     /// Since that turn.
     pub has_scheduled_mode_sent: bool,
     pub has_delivered: bool,

@@ -27,6 +27,8 @@ pub struct Turn {
     /// For the router, time in which the stream keeps up takes away from it.
     pub time_behind: Duration,
     pub time_caught_up: Duration,
+    /// The time behind since it last delivered in order, if it has.
+    pub stall: Option<Duration>,
     /// The backlog when it began, or was last renewed, or the router was last not behind.
     pub backlog_bytes: u64,
     pub was_renewed: bool,
@@ -54,6 +56,10 @@ impl Turn {
         (self.length, self.delivered_bytes) = (self.length + step.length, self.delivered_bytes + step.delivered_bytes);
         self.flooded_bytes += step.flooded_bytes;
         self.rate.add(step, if self.layer == Layer::Flooding { step.flooded_bytes } else { step.delivered_bytes });
+        self.stall = match step.advance_bytes {
+            0 => self.stall.map(|stall| if step.is_behind { stall + step.length } else { Duration::ZERO }),
+            _ => Some(Duration::ZERO),
+        };
         if step.is_behind {
             let paid = Duration::from_secs_f64(step.advance_bytes as f64 / self.bar);
             self.debt = (self.debt + step.length).saturating_sub(paid);

@@ -75,6 +75,22 @@ fn layers_that_deliver_nothing_leave_flooding_ever_more_of_the_time() {
     assert_eq!(lengths(&turns, Flooding), [10, 20, 40, 80, 80, 80]);
 }
 
+/// Only flooding delivers, over a slow path: as its turn begins, and once more so long after.
+#[test]
+fn a_stall_at_the_end_of_floodings_turn_shortens_the_next() {
+    for (burst_s, next_s) in [(9, 16), (4, 12), (1, 9)] {
+        let mut began = Instant::START;
+        let turns = turns_by(60, |turns, now, progress| {
+            began = if turns.layer() == Flooding { began } else { now };
+            let is_burst = [100, 1000 * burst_s].map(Duration::from_millis).contains(&(now - began));
+            deliver(progress, if is_burst { 5_000_000 } else { 0 });
+            progress.flooding_rtt = Some(Duration::from_millis(10)).filter(|_| now > began);
+            progress.silence = SILENT;
+        });
+        assert_eq!(turns[2..4], [(Flooding, 10), (Fast, next_s)]);
+    }
+}
+
 #[test]
 fn in_a_chain_the_scheduled_mode_has_turns_only_once_another_layer_has_failed() {
     let in_chain = |rates: [u64; 3]| {

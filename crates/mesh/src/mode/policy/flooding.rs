@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::trial::Trial;
 use super::{Handover, History, Layer, Policy, Progress, Review, Turn};
 use crate::scheduled::tuning::{
-    FLOODING_FIRST, FLOODING_MAX, FLOODING_RTTS, LONG_CREDIT, PATIENCE_FIRST, PATIENCE_RTTS, RATE_MIN,
+    BEHIND, FLOODING_FIRST, FLOODING_MAX, FLOODING_RTTS, LONG_CREDIT, PATIENCE_FIRST, PATIENCE_RTTS, RATE_MIN,
     RATE_SHARE_USELESS, ROUTER_CREDIT, SCHEDULED_CREDIT, SILENT, SLOW_FLOODING_MAX, SLOW_ROUND_TRIP, TRICKLE_RATE,
 };
 
@@ -108,6 +108,8 @@ impl FloodingPolicy {
         // Only the router can carry a stream that the others are of no use to, and in a siege it may be slow to start.
         // Where flooding is the fastest, or slow to start, two failures in a row would make too long a stall.
         let alternates = !is_useless && (is_slow || is_fastest);
+        // On a slow path it delivers in bursts, and its turn may end just before one.
+        lessons.stall = turn.stall.filter(|_| alternates).unwrap_or_default().saturating_sub(BEHIND);
         let skips_scheduled =
             if is_useless { has_scheduled_mode_sent || is_outage_over } else { alternates && has_scheduled_mode_sent };
         let stand_in = |credit| Handover::StandIn { credit, debt: Duration::ZERO };
