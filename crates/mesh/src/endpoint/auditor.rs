@@ -122,7 +122,7 @@ impl Auditor {
         let custodies = [case.exhibit].into_iter().chain(self.latest.get(&suspect).cloned());
         let clashes =
             custodies.filter_map(|custody| clash(Statement::Custody(custody), Statement::Record(record.clone())));
-        let mut proofs = clashes.chain([Proof::Record(Box::new(record.clone()))]);
+        let mut proofs = [Proof::Record(Box::new(record.clone()))].into_iter().chain(clashes);
         proofs.find_map(|proof| self.convict(charter, suspect, proof))
     }
 

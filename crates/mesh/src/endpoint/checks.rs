@@ -26,7 +26,7 @@ pub struct Sightings {
     pub checks: Vec<Check>,
     /// The relays whose keys have answered for any packet of the fast router, or for a check.
     pub heard: BTreeSet<NodeId>,
-    /// Those whose terms are running.
+    /// Those whose exclusions keep the stream off them. Old ones among many do not.
     pub convicted: BTreeSet<NodeId>,
 }
 
@@ -80,7 +80,7 @@ impl MeshEndpoint {
             self.checks.under_way.pop_first();
         }
         let seen = self.is_leading().then(|| self.checks.seen.replace(Sightings::default()).unwrap_or_default())?;
-        Some(Sightings { convicted: self.router.exclusions(now).map(|(relay, _)| relay).collect(), ..seen })
+        Some(Sightings { convicted: self.router.convicted(now).collect(), ..seen })
     }
 }
 

@@ -42,8 +42,8 @@ impl MeshEndpoint {
         self.launch(now, plans);
         self.gauge_line(now, None);
         if let Some(auditor) = &mut self.auditor
-            && let Some((suspect, tried)) =
-                auditor.poll_request(now, self.router.audit_interval(), |relay| !self.router.is_excluded(now, relay))
+            && let Some((suspect, tried)) = auditor
+                .poll_request(now, self.router.audit_interval(), |relay| !self.router.is_freshly_excluded(now, relay))
             && let Some((plan, relays)) = self.router.plan_audit(suspect, tried, self.serial + 1, &self.outbox)
         {
             tried.extend(relays);

@@ -54,12 +54,12 @@ impl Spares {
                 draw(map, &relays, rng)
             }
         };
-        (map.graph.is_path(&path) && !path.iter().any(|&edge| map.is_excluded(edge))).then_some(path)
+        (map.graph.is_path(&path) && !path.iter().any(|&edge| map.is_convicted(edge))).then_some(path)
     }
 
     pub fn handle_worked(&mut self, map: &Map, path: &[Edge]) {
         if let Some(worked) = self.worked.as_mut().filter(|worked| worked.len() < WORKED_MAX)
-            && !path.iter().any(|&edge| map.is_excluded(edge))
+            && !path.iter().any(|&edge| map.is_convicted(edge))
         {
             worked.push(map.graph.relays(path));
         }
@@ -78,7 +78,7 @@ fn draw(map: &Map, avoided: &[NodeId], rng: &mut impl Rng) -> Vec<Edge> {
     let mut is_avoided = vec![false; graph.names.len()];
     avoided.iter().filter_map(|&relay| graph.vertex(relay)).for_each(|vertex| is_avoided[vertex] = true);
     let price = |edge: Edge| {
-        let links = if map.is_excluded(edge) {
+        let links = if map.is_convicted(edge) {
             return f64::INFINITY;
         } else if is_avoided[graph.head[edge]] || (graph.tail(edge), graph.head[edge]) == (ORIGIN, GOAL) {
             AVOIDED_LINKS

@@ -55,3 +55,20 @@ fn paths_that_all_meet_in_one_relay_count_once_and_those_over_an_excluded_one_no
     mesh.mesh_endpoints[0].exclude(NodeId::relay(8), mesh.now + Duration::from_secs(60));
     assert_eq!(count(&mut mesh, &mut margin, 12), 1);
 }
+
+#[test]
+fn once_all_relays_are_excluded_only_fresh_convictions_and_deaths_count_against_their_paths() {
+    let (mut mesh, mut margin) = (Mesh::new(side_by_side(21), Vec::new()), Margin::default());
+    let relays = Vec::from_iter((0..21).map(NodeId::relay));
+    relays.iter().for_each(|&relay| mesh.mesh_endpoints[0].exclude(relay, mesh.now + Duration::from_secs(24 * 3600)));
+    assert_eq!((count(&mut mesh, &mut margin, 20), margin.lacks(3)), (PATHS_MAX, false));
+
+    relays[2..].iter().for_each(|&relay| mesh.mesh_endpoints[0].handle_conviction(mesh.now, relay, Duration::ZERO));
+    let convicted = mesh.mesh_endpoints[0].take_sightings(mesh.now).unwrap().convicted;
+    assert!(convicted.iter().eq(&relays[2..]), "the others are still to be checked: {convicted:?}");
+    assert_eq!((count(&mut mesh, &mut margin, 28), margin.lacks(3)), (2, true));
+    assert_eq!((count(&mut mesh, &mut margin, 15), margin.lacks(3)), (PATHS_MAX, false));
+
+    mesh.corrupt = relays[2..].into();
+    assert_eq!((count(&mut mesh, &mut margin, 30), margin.lacks(3)), (2, true));
+}
