@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import count
@@ -49,6 +50,26 @@ def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: E
         mesh.inject("heal", relays=RELAYS)
     cases = convicted()
     eventually(lambda: lists_all(mesh.receiver_admin, cases))
+
+
+def test_a_conviction_is_no_finding_and_is_listed_only_once_the_receiver_has_it(stack: ExitStack, folder: Path) -> None:
+    mesh = Mesh(stack, folder, [["sender", relay, "receiver"] for relay in RELAYS], 1000)
+    mesh.await_findings()
+    overdue_at = time.monotonic() + 15
+
+    def is_listed() -> bool:
+        for _ in range(50):
+            producer.send(bytes(1000))
+        cases = [case["evidence"] for case in json.loads(fetch(f"{mesh.sender_admin}/exclusions"))]
+        is_copied = lists_all(mesh.receiver_admin, cases)
+        warns = "evidence_uncopied" in fetch(f"{mesh.sender_admin}/status")
+        assert (is_copied and not warns) or time.monotonic() >= overdue_at
+        return bool(cases) and is_copied
+
+    with scree.Producer(mesh.sender_api, "desk") as producer:
+        mesh.inject("corrupt", relays=RELAYS, **{"as": {"kind": "cook", "one_in": 20}})
+        eventually(is_listed)
+        mesh.inject("heal", relays=RELAYS)
 
 
 @pytest.mark.parametrize(("does_it_cross", "code", "words"), [(True, 0, "convicted after"), (False, 1, "may lack")])

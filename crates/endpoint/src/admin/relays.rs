@@ -161,7 +161,11 @@ fn reason(survey: &RelaySurvey) -> &'static str {
             "Drops point to it, but only on other relays' word. It drops packets or lies, or else some of them do."
         }
         Standing::Avoided => "Packets were lost or held up at it or next to it. It is not suspected, and this fades.",
-        Standing::Excluded => "Its key signed what no honest relay would. It is tried only if the stream needs it.",
-        Standing::OnParole => "It is excluded, but the stream needs it and it delivers.",
+        Standing::Excluded => {
+            "Its key signed what no honest relay would. That makes it dear, most of all just after a conviction."
+        }
+        Standing::OnParole => {
+            "It is excluded, but it delivers, and the stream needs it or its conviction is one of many old ones."
+        }
     }
 }

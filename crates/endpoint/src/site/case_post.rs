@@ -9,6 +9,7 @@ use scree_carrier::{may_send_note, send_note};
 use scree_mesh::MeshEndpoint;
 use scree_net::{Clock, Handle};
 
+use super::case_listing::CaseListing;
 use super::case_mirror::CaseMirror;
 use super::casebook::Index;
 use super::exclusions::Exclusions;
@@ -20,7 +21,9 @@ const NOTES_QUEUED_MAX: usize = 8;
 pub struct CasePost(mpsc::SyncSender<Rope>);
 
 struct Worker {
+    is_sender: bool,
     mirror: CaseMirror,
+    listing: CaseListing,
     exclusions: Exclusions,
     mesh_endpoint: Handle<MeshEndpoint>,
     /// The list as the mirror has it, and the volume and the number of its cases that come next.
@@ -36,8 +39,9 @@ impl CasePost {
         mesh_endpoint: Handle<MeshEndpoint>,
         session: impl Fn() -> Option<S> + Send + 'static,
     ) -> io::Result<CasePost> {
-        let mirror = CaseMirror::new(charter.node.end() == NodeId::SENDER, *charter.signer());
-        let worker = Worker { mirror, exclusions, mesh_endpoint, seen: None, next: (0, 0) };
+        let is_sender = charter.node.end() == NodeId::SENDER;
+        let (mirror, listing) = (CaseMirror::new(is_sender, *charter.signer()), CaseListing::default());
+        let worker = Worker { is_sender, mirror, listing, exclusions, mesh_endpoint, seen: None, next: (0, 0) };
         let (post, notes) = mpsc::sync_channel(NOTES_QUEUED_MAX);
         std::thread::Builder::new().name("case post".into()).spawn(move || worker.run(&notes, session))?;
         Ok(CasePost(post))
@@ -66,7 +70,9 @@ impl Worker {
             if let Some(note) = notes.try_recv().ok().and_then(|note| decode(&note.join()).ok()) {
                 self.mirror.handle_note(now, note).into_iter().for_each(|case| self.exclusions.take_over(case));
             }
-            self.exclusions.set_copied(self.mirror.copied_count());
+            let copied = self.mirror.copied_count();
+            let is_crossing = self.is_sender && last_session.is_some();
+            self.exclusions.set_counts(self.listing.advance(now, count, is_crossing.then_some(copied)), copied);
             if last_session.is_some()
                 && self.mirror.has_note(now)
                 && self.is_lane_idle()

@@ -71,7 +71,7 @@ impl Casebook {
 
 impl Index {
     /// What memory holds, oldest first. Every running term is among it.
-    pub fn at_hand(&self) -> impl Iterator<Item = &Entry> {
+    pub fn at_hand(&self) -> impl DoubleEndedIterator<Item = &Entry> {
         self.running.iter().chain(self.recent.iter().flatten())
     }
 

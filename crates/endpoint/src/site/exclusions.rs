@@ -1,7 +1,6 @@
 //! Turns the mesh endpoint's convictions into terms that outlast a restart. The evidence is kept on disk alone.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -50,6 +49,9 @@ pub struct CaseCounts {
     pub listed: usize,
     /// The far end has the evidence of the first so many.
     pub copied: usize,
+    /// Stored after the listed ones, and listed once they have crossed or are overdue.
+    #[serde(default)]
+    pub crossing: usize,
 }
 
 enum Input {
@@ -66,8 +68,8 @@ pub struct Exclusions {
     stored: watch::Receiver<Stored>,
     /// Held while the disk is read, so that any number of viewers cost the memory of one volume.
     reading: Arc<Mutex<()>>,
-    /// The last [`Exclusions::count`] of which the far end is known to have all.
-    copied: Arc<AtomicUsize>,
+    /// How many are listed, and how many copied. They change together, since the status compares them.
+    counts: watch::Sender<[usize; 2]>,
 }
 
 impl Exclusions {
@@ -84,8 +86,8 @@ impl Exclusions {
         let ((inputs, queue), stored) = (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), clerk.publish.subscribe());
         thread::Builder::new().name("exclusions".into()).spawn(move || clerk.run(&queue))?;
         let update_room = Arc::new(Semaphore::new(UPDATES_QUEUED_MAX));
-        let (reading, copied) = Default::default();
-        let exclusions = Exclusions { inputs, update_room, mesh_endpoint, stored, reading, copied };
+        let counts = watch::Sender::new([stored.borrow().count, 0]);
+        let exclusions = Exclusions { inputs, update_room, mesh_endpoint, stored, reading: Arc::default(), counts };
         exclusions.enforce_all();
         Ok(exclusions)
     }
@@ -123,28 +125,35 @@ impl Exclusions {
 
     /// The newest, and all that still run. Oldest first.
     pub fn recent(&self) -> Vec<Exclusion> {
-        let stored = self.stored.borrow();
-        shown(stored.index.at_hand(), &stored.unshared)
+        let (listed, stored) = (self.listed(), self.stored.borrow());
+        stored.shown(stored.index.at_hand(), listed)
     }
 
     /// Every one so far, oldest first and a volume at a time.
     pub fn all(&self) -> impl Stream<Item = io::Result<Vec<Exclusion>>> + use<> {
         let (exclusions, volumes) = (self.clone(), self.stored.borrow().index.volumes());
+        let listed = self.listed();
         tokio_stream::iter(0..volumes)
-            .then(move |number| exclusions.read(move |it| Ok(shown(it.index.volume(number)?.iter(), &it.unshared))))
+            .then(move |number| exclusions.read(move |it| Ok(it.shown(it.index.volume(number)?.iter(), listed))))
     }
 
+    /// Of those that are stored.
     pub fn count(&self) -> usize {
         self.stored.borrow().count
     }
 
-    pub(super) fn set_copied(&self, count: usize) {
-        self.copied.store(count, Ordering::Relaxed);
+    fn listed(&self) -> usize {
+        self.counts.borrow()[0]
+    }
+
+    pub(super) fn set_counts(&self, listed: usize, copied: usize) {
+        self.counts.send_modify(|counts| *counts = [listed.max(counts[0]), copied]);
     }
 
     /// Only a leading sender finds out what the far end has.
     pub fn case_counts(&self) -> CaseCounts {
-        CaseCounts { copied: self.copied.load(Ordering::Relaxed), listed: self.count() }
+        let [listed, copied] = *self.counts.borrow();
+        CaseCounts { listed, copied, crossing: self.count() - listed }
     }
 
     pub async fn evidence(&self, id: String) -> io::Result<Option<Evidence>> {
@@ -169,6 +178,17 @@ impl Exclusions {
             };
             tokio::task::spawn_blocking(work).await?
         }
+    }
+}
+
+impl Stored {
+    /// While the first so many are listed. A member may have stored them in another order than they began in.
+    fn shown<'a>(&self, entries: impl Iterator<Item = &'a Entry>, listed: usize) -> Vec<Exclusion> {
+        let newest = self.index.at_hand().rev().take(self.count - listed);
+        let crossing: HashSet<_> = newest.map(|(exclusion, _)| CaseId::of(exclusion)).collect();
+        let is_shown = |id| !self.unshared.contains(&id) && !crossing.contains(&id);
+        let shown = entries.map(|&(exclusion, _)| exclusion).filter(|it| is_shown(CaseId::of(it)));
+        shown.sorted_by_key(|exclusion| exclusion.since_unix_s).collect()
     }
 }
 
@@ -293,22 +313,18 @@ fn note_stored(exchange: &mut CaseExchange, entries: &[Entry]) {
     entries.iter().for_each(|(exclusion, place)| exchange.handle_stored(CaseId::of(exclusion), place.clone()));
 }
 
-/// A member may have stored them in another order than they began in.
-fn shown<'a>(entries: impl Iterator<Item = &'a Entry>, unshared: &HashSet<CaseId>) -> Vec<Exclusion> {
-    let shared = entries.map(|&(exclusion, _)| exclusion).filter(|it| !unshared.contains(&CaseId::of(it)));
-    shared.sorted_by_key(|exclusion| exclusion.since_unix_s).collect()
-}
-
 fn at_hand(index: &Index) -> impl Iterator<Item = Exclusion> {
     index.at_hand().map(|&(exclusion, _)| exclusion)
 }
 
 fn enforce(mesh_endpoint: &Handle<MeshEndpoint>, exclusion: &Exclusion) {
     let (Exclusion { relay, key, .. }, remaining) = (*exclusion, Duration::from_secs(exclusion.remaining_s(unix_s())));
+    let age = Duration::from_secs(unix_s().saturating_sub(exclusion.since_unix_s));
     if !remaining.is_zero() {
         mesh_endpoint.call(move |mesh_endpoint, now| {
             if mesh_endpoint.charter().keys(relay).is_some_and(|keys| keys.signing == key) {
                 mesh_endpoint.exclude(relay, now + remaining);
+                mesh_endpoint.handle_conviction(now, relay, age);
             }
         });
     }

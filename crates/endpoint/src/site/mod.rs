@@ -1,6 +1,7 @@
 //! What a site has once, whatever streams it serves: its place in the mesh, its peers and the exclusions.
 
 pub mod case_exchange;
+mod case_listing;
 mod case_mirror;
 pub mod case_post;
 mod casebook;

@@ -112,8 +112,10 @@ impl Drain {
                     );
                 }
                 if is_drained(&answers, &self.without) {
-                    let awaited = *awaited_cases.entry(summary.node).or_insert(summary.cases.listed);
-                    let is_all_copied = summary.findings.iter().all(|it| it.reason != UNCOPIED_EVIDENCE);
+                    let stored = summary.cases.listed + summary.cases.crossing;
+                    let awaited = *awaited_cases.entry(summary.node).or_insert(stored);
+                    let is_all_copied =
+                        summary.cases.crossing == 0 && summary.findings.iter().all(|it| it.reason != UNCOPIED_EVIDENCE);
                     if is_all_copied || summary.cases.copied >= awaited.max(1) {
                         if !is_all_copied {
                             say(
