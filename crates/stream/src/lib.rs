@@ -60,10 +60,10 @@ pub use producers::{Count, Hashed, ProducerId, RETRYING_SUFFIX};
 pub use progress::do_readers_fit_a_group;
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, signing_site, verify_receipt, verify_receipt_of};
-pub use receiver::{Applicant, Appointment, ConfirmError, Receiver};
+pub use receiver::{Applicant, Appointment, ConfirmError, Place, Receiver};
 pub use recovery::admission::Meeting;
 pub use recovery::overrule::{StopId, Uncovered};
-pub use report::{Report, State, Stop};
+pub use report::{Report, Setback, State, Stop};
 pub use retention::Overreach;
 pub use revision::{Revision, Revisions};
 pub use role::Role;
@@ -74,7 +74,8 @@ pub use sender::{
 };
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, Scanned, Store, VouchError, allow_plain_clients,
-    found, found_declared, found_keeping, found_with_id, is_lone_anchor, overrule, retire_if_left_over, ring_bytes_max,
+    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, RESERVE, Scanned, Store, VouchError,
+    allow_plain_clients, found, found_declared, found_keeping, found_with_id, is_lone_anchor, overrule,
+    retire_if_left_over, ring_bytes_max,
 };
 pub use token::FencingToken;

@@ -9,12 +9,14 @@ use serde::{Deserialize, Serialize};
 use crate::Overreach;
 use crate::recovery::overrule::{Shown, StopId};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Report {
     pub state: State,
     #[serde(skip)]
     pub stop: Option<Stop>,
     /// Of a stop that an overrule must name, since it gives up messages or vouches for a folder.
+    #[serde(skip_deserializing)]
     pub stop_id: Option<StopId>,
     /// Why it is not running, or else the latest failure of background work.
     pub detail: Option<String>,
@@ -28,20 +30,30 @@ pub struct Report {
     pub saved_through: u64,
     /// Every named reader has confirmed this position. Absent if there are none.
     pub confirmed_through: Option<u64>,
-    /// How many named readers are refused until an operator resets them.
+    /// How many named readers are refused until an operator steps in.
     pub refused_readers: u32,
-    /// Which, and why.
+    /// Those that have claimed a message that the stream lacks. Both ends know them.
     pub refusals: BTreeMap<String, Overreach>,
+    /// At the receiver: each of its `readers` that is refused, for whatever reason.
+    pub setbacks: BTreeMap<String, Setback>,
     /// Names that are remembered, and those of them that can never be forgotten.
     pub producers: usize,
     pub permanent_producers: usize,
     pub log_bytes: u64,
     /// The part of that in which this end could not mend rot by itself. The file that is being written always counts.
     pub bytes_without_parity: u64,
+    /// That is over two files, and stays so until the disk has more room.
+    pub lacks_room_for_parity: bool,
+    /// The positions of the files that have rotted, and that are whole only with their parity until they are written anew.
+    pub flawed: Spans,
     /// How many damaged files this process has mended from their parity.
     pub mended_files: u64,
     /// This end needs nothing up to here, since it or the receiver has pruned it.
     pub pruned_through: u64,
+    /// The sender has pruned these positions, and the receiver keeps them.
+    pub only_at_receiver: Spans,
+    /// Of running time since the whole log was last read from the device, in whole hours.
+    pub unscanned_hours: u64,
     /// Saved positions that this end lacks, and is backfilling unless they are lost.
     pub missing: Spans,
     /// Those of them whose only copy, if there is one, is on a disk that fails to read it.
@@ -68,6 +80,13 @@ pub struct Report {
     /// A sender demands bookmarks, or a receiver demands marks at positions that were rolled back.
     pub refuses_plain_clients: bool,
     pub refilled_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Setback {
+    pub reason: String,
+    /// The last that the reader's store may count as done, if that is the trouble.
+    pub position: Option<u64>,
 }
 
 impl Report {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::{Span, Spans};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::Role;
 use crate::Settings;
@@ -130,17 +130,18 @@ pub struct Refusals {
 
 /// A named reader claimed to have got to `position` while the stream ended at `head`. If that is not beyond the end,
 /// the reader had another message there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Overreach {
     pub position: u64,
     pub head: u64,
 }
 
+/// It leaves out `head`, which would pass for the position to go back to.
 impl fmt::Display for Overreach {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Overreach { position, head } = self;
         match position > head {
-            true => write!(f, "claimed position {position}, beyond the end, which was {head}"),
+            true => write!(f, "claimed position {position}, which was beyond the end"),
             false => write!(f, "has had a message at position {position} that the stream does not have"),
         }
     }

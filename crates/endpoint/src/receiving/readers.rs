@@ -1,10 +1,10 @@
 //! What the receiver does for its clients: the short calls, and what those share with a read.
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use scree_api::BootTime;
 use scree_log::{Disk, Span};
 use scree_stream::{ConfirmError, FencingToken, Horizon, Question, ReadError, Receiver, Seen, Store};
 use tokio::sync::{Semaphore, watch};
@@ -73,7 +73,8 @@ impl Service {
         let call = Call::begin(self).await?;
         let token = token.as_deref().map(FencingToken::parse);
         let check_lease = |leases: &mut Leases, receiver: &mut Receiver| match token {
-            None if is_done_earlier || position == 0 => Ok(()),
+            None if is_done_earlier => Ok(receiver.check_done(&reader, position)?),
+            None if position == 0 => Ok(()),
             None => leases.check_untaken(Instant::now(), &reader),
             Some(Some(token)) if receiver.is_holder(&reader, token)? => {
                 if !is_done_earlier {
@@ -88,7 +89,10 @@ impl Service {
             Some(None) => Err(fenced()),
         };
         if let Some(seen) = after {
-            call.with_leases(check_lease)??;
+            // The claim of a reader from another history is to be judged all the same.
+            if token.is_some() || !is_done_earlier {
+                call.with_leases(check_lease)??;
+            }
             call.check_confirm(&reader, position, seen).await?;
         }
         // Under one lock, or a standby could take over in between and be given what this confirms.
@@ -113,11 +117,7 @@ impl Service {
         let call = Call::begin(self).await?;
         let heartbeat = if wants_heartbeat { Some(call.heartbeat().await?) } else { None };
         if !reader.is_empty() {
-            let known = |receiver: &mut Receiver| match receiver.confirmations().contains_key(reader) {
-                true => receiver.recalled_confirmation(reader).ok_or(ConfirmError::CatchingUp),
-                false => Err(ConfirmError::UnknownReader(reader.to_owned())),
-            };
-            let confirmed = call.drive(known)??;
+            let confirmed = call.drive(|receiver| recall(receiver, reader))??;
             call.await_sync(|receiver| receiver.synced_confirmation(reader) >= confirmed).await?;
         }
         call.with_leases(|leases, receiver| {
@@ -125,7 +125,7 @@ impl Service {
         })
     }
 
-    /// Gives what the operator must know about confirmations that may be lost, if anything.
+    /// Gives what the operator must know about a rollback, and about confirmations that may be lost.
     pub async fn reset_reader(&self, rights: &Rights, reader: &str) -> Result<String, CallError> {
         rights.require(Right::Admin)?;
         let passing = [ConfirmError::Unsynced, ConfirmError::CatchingUp];
@@ -139,7 +139,7 @@ impl Service {
         }
         call.await_sync(|receiver| receiver.is_reset_synced(reader)).await?;
         tracing::info!(client = rights.to_string(), reader, "an operator has reset a reader");
-        let notice = match (call.drive(|receiver| receiver.forgotten_confirmations(reader))?, repeated) {
+        let forgotten = match (call.drive(|receiver| receiver.forgotten_confirmations(reader))?, repeated) {
             (Some(Span { first, last }), _) => format!(
                 "Positions {first} to {last} may have been confirmed already, so an exclusive reader that would get \
                  them stays refused. Run `scree confirm` with what is done, and reset again to have the rest delivered."
@@ -149,6 +149,7 @@ impl Service {
             }
             (None, None) => String::new(),
         };
+        let notice = format!("{} {forgotten}", call.way_back(reader).await?).trim().to_owned();
         if is_unshared {
             let words = format!(
                 "the reset is in effect, but the sender has yet to take it; until then, the refusal would come back \
@@ -157,16 +158,6 @@ impl Service {
             return Err(Cause::Unavailable.with(words.trim_end_matches(['.', ' '])));
         }
         Ok(notice)
-    }
-
-    /// Waits until the sender has shown that the stream went no further when this was called.
-    pub async fn kept_positions(&self, rights: &Rights) -> Result<RangeInclusive<u64>, CallError> {
-        rights.require(Right::Read)?;
-        let (mut horizons, question) = Call::begin(self).await?.subscribe()?;
-        let is_settled = |it: &Horizon| it.caught_up && it.has_answered(question) || it.check_running().is_err();
-        let horizon = horizons.wait_for(is_settled).await.map_err(|_| stepped_down())?;
-        horizon.check_running()?;
-        Ok(horizon.first_kept()..=horizon.through)
     }
 }
 
@@ -188,7 +179,9 @@ impl Call {
     }
 
     pub fn with_leases<T>(&self, feed: impl FnOnce(&mut Leases, &mut Receiver) -> T) -> Result<T, CallError> {
-        self.service.driver.drive(|it, _| Ok(feed(&mut it.leases, it.leadership.machine(self.term.number)?)))
+        self.service
+            .driver
+            .drive(|it, _| Ok(feed(it.leases.watching_for_stalls(), it.leadership.machine(self.term.number)?)))
     }
 
     pub async fn off_thread<T: Send + 'static>(
@@ -226,7 +219,7 @@ impl Call {
     pub async fn heartbeat(&self) -> Result<Heartbeat, CallError> {
         loop {
             let heartbeat = self.service.driver.drive(|Receiving { leadership, liveness, .. }, _| {
-                let (now, receiver) = (Instant::now(), leadership.machine(self.term.number)?);
+                let (now, receiver) = (BootTime::now(), leadership.machine(self.term.number)?);
                 liveness.ask_if_due(now, POLL_JITTER_MAX, receiver);
                 Ok::<_, CallError>(liveness.heartbeat(now, &receiver.horizon()))
             })?;
@@ -260,6 +253,17 @@ impl Call {
         }
     }
 
+    /// Empty unless a rollback bounds the name's next start.
+    async fn way_back(&self, name: &str) -> Result<String, CallError> {
+        let bound = |it: &mut Receiver| it.is_set_back(name).then(|| (it.safe_position(name), it.horizon()));
+        let Some((position, horizon)) = self.drive(bound)? else { return Ok(String::new()) };
+        let store = self.service.store.clone();
+        let place = self.off_thread(move || name_place(&store, &horizon, position)).await?;
+        Ok(format!(
+            "After the rollback it must not begin beyond {place}, so set its store back to there if it is further."
+        ))
+    }
+
     /// A named reader from another history stays refused, whatever it says next.
     pub async fn turn_away(&self, name: &str, error: ReadError) -> CallError {
         if matches!(error, ReadError::NeedsMark(_)) {
@@ -271,6 +275,22 @@ impl Call {
             Ok(_) => error.into(),
             Err(deposed) => deposed,
         }
+    }
+}
+
+/// In words, with the mark as `scree read --after` takes it, unless that is pruned. It blocks.
+pub fn name_place(store: &Store, horizon: &Horizon, position: u64) -> String {
+    match (position > 0).then(|| store.reader(position, true).mark(horizon, position)) {
+        Some(Ok(Some(seen))) => format!("position {position} (mark {position}:{})", hex::encode(seen.digest.0)),
+        _ => format!("position {position}"),
+    }
+}
+
+/// How far that reader has confirmed.
+pub fn recall(receiver: &Receiver, reader: &str) -> Result<u64, ConfirmError> {
+    match receiver.confirmations().contains_key(reader) {
+        true => receiver.recalled_confirmation(reader).ok_or(ConfirmError::CatchingUp),
+        false => Err(ConfirmError::UnknownReader(reader.to_owned())),
     }
 }
 
@@ -312,6 +332,7 @@ impl From<ConfirmError> for CallError {
             | ConfirmError::Stopped(_)
             | ConfirmError::NeedsMark(_)
             | ConfirmError::RolledBack
+            | ConfirmError::Undone { .. }
             | ConfirmError::Forgotten { .. }
             | ConfirmError::MayBeFenced { .. } => Cause::Refused,
         };

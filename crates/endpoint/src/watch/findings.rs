@@ -5,7 +5,7 @@ use scree_base::NodeId;
 use scree_mesh::Survey;
 use scree_mesh::mode::Layer;
 use scree_node::expiry::Expiry;
-use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
+use scree_stream::{PRODUCERS_MAX, Reason, Report, State};
 
 use super::group::Group;
 use super::spares::DisjointPaths;
@@ -30,6 +30,8 @@ const DELIVERY_S_MAX: f64 = 60.0;
 const FREE_BYTES_MIN: u64 = 64 << 10;
 /// Of the spans that were lost. The rest are in the report.
 const SPANS_SHOWN_MAX: usize = 3;
+/// A pass through a week of the rated load takes six.
+const UNSCANNED_DAYS_MAX: u64 = 14;
 /// At one new name a second, this leaves five weeks.
 const PRODUCERS_WARNING: usize = PRODUCERS_MAX / 4;
 
@@ -55,6 +57,7 @@ pub struct Facts<'a> {
     pub has_fast_router: bool,
     pub closed_intake: Option<Finding>,
     pub given_up: Option<Finding>,
+    pub refused_readers: Option<Finding>,
     pub refused_plain_client: Option<Finding>,
     pub refused_kafka_client: Option<Finding>,
     pub lagging_readers: Option<Finding>,
@@ -92,7 +95,7 @@ impl Facts<'_> {
     pub fn findings(&self) -> Vec<Finding> {
         if self.report.state == State::Stopped {
             let words = format!("The stream has stopped, and needs an operator: {}.", self.detail());
-            return [Some(critical("stopped", words)), self.loss(), self.set_aside(), self.refused_reader()]
+            return [Some(critical("stopped", words)), self.loss(), self.set_aside(), self.refused_readers.clone()]
                 .into_iter()
                 .flatten()
                 .collect();
@@ -111,7 +114,7 @@ impl Facts<'_> {
             self.unreadable(),
             self.unproven(),
             self.set_aside(),
-            self.refused_reader(),
+            self.refused_readers.clone(),
             self.given_up.clone(),
             self.refused_plain_client.clone(),
             self.refused_kafka_client.clone(),
@@ -119,6 +122,9 @@ impl Facts<'_> {
         ];
         let last = [
             self.one_copy(),
+            self.flawed(),
+            self.no_parity(),
+            self.old_scan(),
             self.uncopied_evidence(),
             self.moved_anchor(),
             self.fallback(),
@@ -314,13 +320,6 @@ impl Facts<'_> {
         Some(warning("set_aside", words))
     }
 
-    fn refused_reader(&self) -> Option<Finding> {
-        let describe = |(name, overreach): (&String, &Overreach)| format!("Reader {name:?} {overreach}.");
-        let claims = Some(self.report.refusals.iter().map(describe).join(" ")).filter(|claims| !claims.is_empty())?;
-        let advice = "Either it has a bug, or both disks were rolled back. It is refused until `scree reset-reader`.";
-        Some(warning("reader_refused", format!("{claims} {advice}")))
-    }
-
     /// A mesh that is cut has its own finding.
     fn fallback(&self) -> Option<Finding> {
         let Survey { layer, silence_s, .. } = *self.survey.filter(|_| self.has_fast_router)?;
@@ -345,6 +344,29 @@ impl Facts<'_> {
         // A catch-up implies one copy, and is only worth a second finding if there is a known hole.
         let is_backfilling = *only_one_copy && (*state != State::CatchingUp || !missing.without(lost).is_empty());
         is_backfilling.then(|| warning("one_copy", words.to_owned()))
+    }
+
+    fn flawed(&self) -> Option<Finding> {
+        let spans = list(self.report.flawed.iter().map(|span| (span.first, span.last)))?;
+        let found =
+            format!("The log's files with positions {spans} have rotted, and are whole only with their parity.");
+        let advice = "Replace no disk until they are written anew. If this lasts, make room for two log files.";
+        Some(warning("file_flawed", format!("{found} {advice}")))
+    }
+
+    fn no_parity(&self) -> Option<Finding> {
+        let bytes = self.report.lacks_room_for_parity.then_some(self.report.bytes_without_parity)?;
+        let found =
+            format!("The disk has no room for the parity of {bytes} bytes of the log, so rot there needs a backfill.");
+        Some(warning("no_room_for_parity", format!("{found} Make room, or lower `keep_bytes`.")))
+    }
+
+    fn old_scan(&self) -> Option<Finding> {
+        let days = Some(self.report.unscanned_hours / 24).filter(|&days| days >= UNSCANNED_DAYS_MAX)?;
+        let found = format!(
+            "The log has not been read as a whole for {days} days, so it may have damage that nothing has found."
+        );
+        Some(warning("scan_overdue", format!("{found} Run `scree scan` before you replace the other end's disk.")))
     }
 
     fn uncopied_evidence(&self) -> Option<Finding> {
@@ -401,6 +423,7 @@ mod tests {
             has_fast_router: true,
             closed_intake: None,
             given_up: None,
+            refused_readers: None,
             refused_plain_client: None,
             refused_kafka_client: None,
             lagging_readers: None,
@@ -424,6 +447,19 @@ mod tests {
             ..Report::default()
         };
         assert_eq!(reasons(report, None, None, Ages::default()), "storage_failed one_copy");
+    }
+
+    #[test]
+    fn a_copy_that_rot_could_take_unseen_is_a_warning() {
+        let flawed = scree_log::Spans::from_iter([scree_log::Span::new(1, 9)]);
+        let reports = [
+            Report { unscanned_hours: 6 * 24, bytes_without_parity: 1 << 40, ..running() },
+            Report { unscanned_hours: 14 * 24, ..running() },
+            Report { lacks_room_for_parity: true, ..running() },
+            Report { flawed, ..running() },
+        ];
+        let reasons = reports.map(|report| reasons(report, None, None, Ages::default()));
+        assert_eq!(reasons, ["", "scan_overdue", "no_room_for_parity", "file_flawed"]);
     }
 
     #[test]

@@ -121,6 +121,8 @@ struct Samples {
     profiles: Profiles,
     /// What the report last named as given up, and since when.
     given_up: Option<(scree_log::Spans, Instant)>,
+    /// The positions that refused readers are to go back to, in words.
+    places: std::collections::BTreeMap<u64, String>,
     /// Since the start.
     waits: Waits,
 }
@@ -159,6 +161,7 @@ impl<R: Role> Watch<R> {
             arrivals: Arrivals::default(),
             profiles: Profiles::default(),
             given_up: None,
+            places: Default::default(),
             waits: Waits::default(),
         });
         let noted = papers.clone();
@@ -248,10 +251,11 @@ impl<R: Role> Watch<R> {
             probe_failure: probe.failure.as_deref(),
             has_anchor_moved: probe.has_anchor_moved,
             has_uncopied_evidence: window.is_some() && self.further_stream.is_none() && cases.copied < cases.listed,
-            disk_free_bytes: probe.free_bytes,
+            disk_free_bytes: probe.free_bytes.into_iter().chain(probe.anchor_free_bytes).min(),
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
             closed_intake: intake_closed.then(clients::closed_intake),
+            refused_readers: clients::refused(&report, &samples.places),
             refused_plain_client,
             refused_kafka_client: self.refused_kafka_client(),
             given_up,
@@ -267,7 +271,10 @@ impl<R: Role> Watch<R> {
         }
         let carrying = samples.routing.iter().flat_map(|routing| routing.lanes.concat());
         let troubled = mesh.iter().flat_map(|mesh| &mesh.troubled).map(|row| row.relay);
+        let receiver = if window.is_some() { self.node.end().far_end() } else { Some(self.node) };
+        let is_receiver_single = receiver.is_some_and(|node| !self.papers.charter().is_group(node));
         let summary = Summary {
+            single_copy: Some(report.only_at_receiver.clone()).filter(|_| is_receiver_single).unwrap_or_default(),
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),
             findings,

@@ -12,12 +12,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use kafka_protocol::ResponseError;
 use scree_log::Disk;
-use scree_stream::{Revision, Revisions};
+use scree_stream::{Place, Revision, Revisions};
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use super::arrivals::Arrivals;
 use super::choosers::Choosers;
+use super::client::Client;
 use super::membership::Group;
 use super::starts::{UNKNOWN_END, is_naming};
 use super::table::{Commit, Table};
@@ -27,7 +29,7 @@ use crate::connection::retry_for;
 use crate::limits::{NAME_BYTES_MAX, NEWCOMERS_MAX};
 use crate::replica::{Replica, STORAGE_RETRY_GAP, TICK, Version, Versioned, encode};
 use crate::shelf::Shelf;
-use crate::{Extent, Host, Refusal};
+use crate::{Caller, Extent, Host, Refusal};
 
 const FILE: &str = "kafka-groups";
 /// For a new leader to hear from the others, or for a change to be synced. Then the client looks for the coordinator.
@@ -37,6 +39,7 @@ pub(super) const SENDER_WAIT_MAX: Duration = Duration::from_secs(8);
 
 pub struct Coordinator {
     host: Arc<dyn Host>,
+    readers: BTreeSet<String>,
     shelf: Mutex<Shelf>,
     state: Mutex<State>,
     has_work: Notify,
@@ -62,16 +65,18 @@ pub enum Order {
 
 pub(super) struct State {
     replica: Replica,
-    /// Somebody has begun to read, who may be a member that seeks, and so asks for no offset.
+    /// Somebody has begun to read while this member did not serve, who may be a member that seeks, and so asks for no offset.
     has_new_reader: bool,
     /// The groups whose members have asked for one.
     askers: BTreeSet<String>,
+    pub arrivals: Arrivals,
     /// The term in which this member serves. What follows is of that term.
     term: Option<u64>,
     pub table: Table,
+    has_adopted: bool,
     groups: BTreeMap<String, Group>,
     /// Questions for an end, by `client.id`. Each lives until it is answered.
-    pub questions: Vec<(String, Weak<()>)>,
+    pub questions: Vec<(String, Weak<Arc<dyn Caller>>)>,
     pub unread: Unread,
     pub extent: Option<Extent>,
     revisions: Option<Revisions>,
@@ -89,7 +94,7 @@ pub(super) struct State {
 }
 
 impl Coordinator {
-    pub(crate) fn open(host: Arc<dyn Host>, disk: Arc<dyn Disk>) -> io::Result<Coordinator> {
+    pub(crate) fn open(host: Arc<dyn Host>, disk: Arc<dyn Disk>, readers: BTreeSet<String>) -> io::Result<Coordinator> {
         let (shelf, stored) = Shelf::open(disk, FILE)?;
         let replica = Replica::new(host.seat(), rand::random(), stored);
         decode(replica.value())?;
@@ -99,8 +104,10 @@ impl Coordinator {
             replica,
             has_new_reader: false,
             askers: BTreeSet::new(),
+            arrivals: Arrivals::default(),
             term,
             table,
+            has_adopted: false,
             groups,
             questions: Vec::new(),
             unread: Unread::default(),
@@ -113,7 +120,7 @@ impl Coordinator {
             followed_at,
             is_cramped,
         };
-        Ok(Coordinator { host, shelf: shelf.into(), state: Mutex::new(state), has_work, progress })
+        Ok(Coordinator { host, readers, shelf: shelf.into(), state: Mutex::new(state), has_work, progress })
     }
 
     /// Never ends.
@@ -154,6 +161,7 @@ impl Coordinator {
         let state = self.lock();
         let table = decode(state.replica.value())?;
         let line = |(name, Commit { offset, .. }): (&String, &Commit)| {
+            let offset = self.host.place(name).map_or(*offset, |place| place.confirmed.max(*offset));
             let members = table.rosters.get(name).map_or(0, |roster| roster.members.len());
             let fault = table.find_fault(name, state.extent).map_or("", |_| ", REFUSED: pruned or beyond the end");
             format!("{name:?}: offset {offset}, members {members}{fault}")
@@ -164,7 +172,15 @@ impl Coordinator {
             (_, true) => "Any other group starts as a new one.",
             (_, false) => "Any other group is REFUSED, since it may have had an offset that is not known here.",
         };
-        Ok(table.commits.iter().map(line).chain(table.starts.report(&present)).chain([others.to_owned()]).collect())
+        let rollback = state.extent.and_then(|extent| extent.rolled_back).map(|span| {
+            format!(
+                "The stream was rolled back, so no consumer can start or reconnect at offset {} or later, even at its own \
+                 commit. Once none from before is left, run `scree reinstate --allow-plain-clients` at the receiver.",
+                span.first
+            )
+        });
+        let groups = table.commits.iter().map(line).chain(table.starts.report(&present));
+        Ok(groups.chain([others.to_owned()]).chain(rollback).collect())
     }
 
     /// Returns once it is synced.
@@ -182,16 +198,19 @@ impl Coordinator {
             }
             _ => anyhow!("this member does not lead, waits for others or for the sender, or cannot write"),
         };
-        self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host))).await.map_err(unserved)?
+        self.revise(SENDER_WAIT_MAX, |state| Ok(state.obey(order, &*self.host, |it| self.readers.contains(it))))
+            .await
+            .map_err(unserved)?
     }
 
     /// Returns once all is synced that a new reader at `offset` shows of where groups begin. It needs no sender.
-    pub(super) async fn note_reader(&self, client: &str, offset: u64) -> Result<(), Refusal> {
+    pub(super) async fn note_reader(&self, client: Client<'_>, offset: u64) -> Result<(), Refusal> {
         let (has_offered, is_named) = {
             let mut state = self.lock();
-            state.has_new_reader = true;
+            state.has_new_reader |= state.term.is_none();
             state.unread.handle_reader(client);
-            (state.offer_to_seekers(), state.names_newcomer(client))
+            state.arrivals.handle_reader(client);
+            (state.offer_to_seekers(client.may_confirm), state.names_newcomer(client))
         };
         if !has_offered && !is_named {
             return Ok(());
@@ -210,6 +229,11 @@ impl Coordinator {
         if askers.len() < NEWCOMERS_MAX {
             askers.insert(group.to_owned());
         }
+    }
+
+    /// Also while this member does not serve.
+    pub(super) fn with_arrivals<T>(&self, feed: impl FnOnce(&mut Arrivals) -> T) -> T {
+        feed(&mut self.lock().arrivals)
     }
 
     /// Without the sender it goes by the table that the members have agreed on, and what `consult` changes is not kept.
@@ -308,6 +332,7 @@ impl Coordinator {
         (state.extent, state.revisions) = (extent, revisions);
         state.follow_replica();
         state.follow_sender();
+        state.adopt(&self.readers, &*self.host);
         state.poll_revision().into_iter().for_each(|revision| self.host.send_revision(revision));
         state
     }
@@ -344,9 +369,9 @@ impl State {
     }
 
     /// While this member does not serve, it goes by the table that it has.
-    fn names_newcomer(&self, client: &str) -> bool {
+    fn names_newcomer(&self, client: Client) -> bool {
         let names = |table: &Table| !table.newcomers_named_by(client).is_empty();
-        is_naming(client)
+        is_naming(client.id)
             && if self.term.is_some() {
                 names(&self.table)
             } else {
@@ -354,7 +379,7 @@ impl State {
             }
     }
 
-    fn note_start(&mut self, client: &str, offset: u64) {
+    fn note_start(&mut self, client: Client, offset: u64) {
         let (present, table) = (self.present(), &mut self.table);
         let is_shared = table.groups_of(client).count() > 1;
         for group in table.newcomers_named_by(client) {
@@ -366,13 +391,13 @@ impl State {
     }
 
     /// Stores the ends for each group that a new reader may belong to. Says whether there was any.
-    fn offer_to_seekers(&mut self) -> bool {
-        if self.term.is_none() || !std::mem::take(&mut self.has_new_reader) {
+    fn offer_to_seekers(&mut self, may_belong: impl Fn(&str) -> bool) -> bool {
+        if self.term.is_none() {
             return false;
         }
         let (present, table) = (self.present(), &mut self.table);
         let seekers = table.rosters.keys().filter(|&it| table.needs_offer(it) && !self.askers.contains(it));
-        let seekers = Vec::from_iter(seekers.cloned());
+        let seekers = Vec::from_iter(seekers.filter(|it| may_belong(it)).cloned());
         seekers.iter().for_each(|group| table.starts.offer(group, present.clone()));
         !seekers.is_empty()
     }
@@ -413,7 +438,7 @@ impl State {
             (self.term, self.table) = (term.filter(|_| table.is_some()), table.unwrap_or_default());
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
-            (self.unsent, self.questions, self.unread) = Default::default();
+            (self.unsent, self.questions, self.unread, self.has_adopted) = Default::default();
         }
     }
 
@@ -435,6 +460,27 @@ impl State {
         if is_unused && !std::mem::replace(&mut self.table.is_complete, true) {
             self.replica.propose(encode(&self.table));
         }
+    }
+
+    fn adopt(&mut self, readers: &BTreeSet<String>, host: &dyn Host) {
+        if self.term.is_some() && !self.has_adopted {
+            let (present, before) = (self.present(), self.table.commits.len());
+            self.has_adopted = self.table.adopt(readers, &present, host).is_some();
+            if self.table.commits.len() != before {
+                self.raise_revision();
+                self.replica.propose(encode(&self.table));
+            }
+        }
+    }
+
+    /// See [`Table::follow_confirmation`].
+    pub fn follow_confirmation(&mut self, group: &str, place: Option<Place>) -> Result<(), Refusal> {
+        let place = place.filter(|_| self.has_adopted).ok_or(ResponseError::CoordinatorLoadInProgress)?;
+        let outcome = self.table.follow_confirmation(group, place);
+        if outcome.map_err(|why| Refusal::new(ResponseError::GroupAuthorizationFailed, why))? {
+            self.replica.propose(encode(&self.table));
+        }
+        Ok(())
     }
 
     fn raise_revision(&mut self) -> Revision {
@@ -468,22 +514,24 @@ impl State {
         if choosers.retain(now, |group| starts.open_offer(group).is_some(), |group| self.groups.contains_key(group)) {
             self.replica.propose(encode(&self.table));
         }
+        self.arrivals.handle_timeout(now);
         self.questions.retain(|(_, question)| question.strong_count() > 0);
         self.askers.retain(|group| self.term.is_none() || self.groups.contains_key(group));
         self.unread.retain(|group| self.groups.contains_key(group));
-        if self.offer_to_seekers() {
+        if self.term.is_some() && std::mem::take(&mut self.has_new_reader) && self.offer_to_seekers(|_| true) {
             self.raise_revision();
             self.replica.propose(encode(&self.table));
         }
     }
 
-    fn obey(&mut self, order: Order, host: &dyn Host) -> Result<()> {
+    fn obey(&mut self, order: Order, host: &dyn Host, is_named: impl Fn(&str) -> bool) -> Result<()> {
         match order {
             Order::Set { group, offset } => {
                 ensure!((1..=NAME_BYTES_MAX).contains(&group.len()), "a group's name has 1 to {NAME_BYTES_MAX} bytes");
                 let (extent, end) = self.extent.and_then(|it| Some((it, it.end?))).context("it is catching up")?;
                 ensure!(!extent.lacks(offset), "a group can go on from offset {} to {end}", extent.start);
-                if let Some(confirmed) = host.confirmation(&group) {
+                if is_named(&group) {
+                    let confirmed = host.place(&group).context("it is catching up")?.confirmed;
                     // The last commit's confirmation may still be on its way.
                     let committed = self.table.commits.get(&group).map(|it| it.offset).filter(|&it| it <= end);
                     let released = confirmed.max(committed.unwrap_or(0));
@@ -492,11 +540,12 @@ impl State {
                         "that group is in `readers`, and has released all before offset {released} for pruning; \
                          read those records again under another group's name"
                     );
+                    host.set_place(&group, offset)?;
                 }
                 self.with_group(&group, |members, _| *members = Group::default());
                 tracing::warn!(group, offset, "an operator has set a consumer group's offset");
                 self.set_at.insert(group.clone(), Instant::now());
-                self.table.set(&group, Commit { offset, metadata: String::new() });
+                self.table.set(&group, Commit::at(offset));
             }
             Order::Forget { group } => {
                 ensure!(!self.groups.contains_key(&group), "that group has members");
@@ -540,10 +589,6 @@ mod tests {
             None
         }
 
-        fn confirmation(&self, _: &str) -> Option<u64> {
-            None
-        }
-
         fn revisions(&self) -> Option<Revisions> {
             None
         }
@@ -558,7 +603,8 @@ mod tests {
     #[test]
     fn members_become_current_without_the_sender_so_that_one_may_then_die() {
         let hosts = [0, 1, 2].map(|own| Arc::new(CutOff(Mutex::new(Seat { own, members: 3, term: 0, leader: None }))));
-        let members = hosts.clone().map(|host| Coordinator::open(host, Arc::new(SimDisk::default())).unwrap());
+        let members =
+            hosts.clone().map(|host| Coordinator::open(host, Arc::new(SimDisk::default()), BTreeSet::new()).unwrap());
         for (term, alive) in [(1, &members[..]), (2, &members[1..])] {
             for host in &hosts {
                 *host.0.lock().unwrap() = Seat { term, leader: Some(3 - alive.len()), ..host.seat() };

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_stream::Revision;
 
 use super::choosers::Choosers;
+use super::client::Client;
 use super::starts::{Starts, names};
 use crate::Extent;
 
@@ -54,6 +55,12 @@ pub struct Profile {
     pub rebalance_timeout_ms: i32,
 }
 
+impl Commit {
+    pub fn at(offset: u64) -> Commit {
+        Commit { offset, metadata: String::new() }
+    }
+}
+
 impl Table {
     /// The only way in which a client changes an offset. Clients and networks reorder commits, and nothing tells a late
     /// one from a deliberate step back. So going back takes an operator.
@@ -81,7 +88,7 @@ impl Table {
         if let Some(commit) = self.commits.get(group) {
             return Ok(Some(commit.clone()));
         }
-        Ok(self.starts.offset(group, present)?.map(|offset| Commit { offset, metadata: String::new() }))
+        Ok(self.starts.offset(group, present)?.map(Commit::at))
     }
 
     /// Whether a member may have the partition, and could begin to read it without leaving a trace here.
@@ -91,14 +98,15 @@ impl Table {
     }
 
     /// The groups without a commit that this `client.id` names, among those in which a member has it.
-    pub fn newcomers_named_by(&self, client: &str) -> Vec<String> {
-        let is_new = |group: &&String| names(client, group) && !self.commits.contains_key(*group);
+    pub fn newcomers_named_by(&self, client: Client) -> Vec<String> {
+        let is_new = |group: &&String| names(client.id, group) && !self.commits.contains_key(*group);
         self.groups_of(client).filter(is_new).cloned().collect()
     }
 
-    pub fn groups_of(&self, client: &str) -> impl Iterator<Item = &String> {
-        let is_own = move |member: &Profile| member.id.rsplit_once('-').is_some_and(|(id, _)| id == client);
-        self.rosters.iter().filter(move |(_, roster)| roster.members.iter().any(is_own)).map(|(group, _)| group)
+    pub fn groups_of(&self, client: Client) -> impl Iterator<Item = &String> {
+        let is_own = move |member: &Profile| member.id.rsplit_once('-').is_some_and(|(id, _)| id == client.id);
+        let groups = self.rosters.iter().filter(move |(_, roster)| roster.members.iter().any(is_own));
+        groups.map(|(group, _)| group).filter(move |group| (client.may_confirm)(group))
     }
 
     pub fn knows(&self, group: &str) -> bool {

@@ -7,9 +7,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_api::{Draft, PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, Ticket, dated_name};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::io::AsyncReadExt;
+use tokio::net::UnixStream;
 use tokio::runtime::Handle;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -20,7 +21,7 @@ use super::scope::stream_name;
 use super::tls::TlsOptions;
 use super::{say, values};
 
-/// Once the sender has answered, input is read as it comes, since a deadline counts from then. Only this much may wait.
+/// Once the sender has answered, input is read as it comes. Only this much may wait.
 const READ_AHEAD_LINES_MAX: usize = 64 << 10;
 static READ_AHEAD_BYTES: Semaphore = Semaphore::const_new(16 << 20);
 
@@ -49,9 +50,9 @@ pub struct Send {
     #[arg(long, default_value = "send")]
     label: String,
     /// Finish a run that failed. Give it the same input again: what the sender already has is compared, and skipped
-    #[arg(long, value_name = "PRODUCER", conflicts_with = "label", value_parser = values::name)]
+    #[arg(long, value_name = "PRODUCER", conflicts_with = "label", allow_hyphen_values = true, value_parser = values::name)]
     resume: Option<String>,
-    /// Give each message a deadline, this long after its line was given. Readers are not to act on it later
+    /// Give each message a deadline, this long after its line entered the input. Readers are not to act on it later
     #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
     valid_for: Option<Duration>,
     /// Give each message this key
@@ -81,25 +82,33 @@ struct Outdated;
 
 impl Send {
     pub async fn run(self) -> Result<()> {
-        let mut arrivals = Arrivals::default();
+        let arrivals = Arrivals::new();
+        tokio::select! {
+            biased;
+            never = arrivals.watch(), if self.valid_for.is_some() => match never {},
+            outcome = self.run_with(&arrivals) => outcome,
+        }
+    }
+
+    async fn run_with(&self, arrivals: &Arrivals) -> Result<()> {
         let name = self.resume.clone().unwrap_or_else(|| dated_name(&self.label));
-        match self.run_as(&name, &mut arrivals).await {
+        match self.run_as(&name, arrivals).await {
             Err(error) if error.is::<Outdated>() => {
                 say(&format!("{Outdated}, so this run takes a name that is kept for good"));
-                self.run_as(&name.replace('@', "-"), &mut arrivals).await
+                self.run_as(&name.replace('@', "-"), arrivals).await
             }
             outcome => outcome,
         }
     }
 
-    async fn run_as(&self, name: &str, arrivals: &mut Arrivals) -> Result<()> {
-        let channel = arrivals.during(self.tls.connect(&self.to, &self.stream)).await?;
+    async fn run_as(&self, name: &str, arrivals: &Arrivals) -> Result<()> {
+        let channel = self.tls.connect(&self.to, &self.stream).await?;
         let patience = Duration::from_secs(self.patience.into());
         let producer = match self.resume {
             Some(_) => Producer::resume_with_patience(channel, name.to_owned(), Default::default(), patience),
             None => Producer::start(channel, name.to_owned()),
         };
-        let (progress, mut terminations) = (producer.progress(), signal(SignalKind::terminate())?);
+        let (progress, mut interrupts, mut terminations) = (producer.progress(), catch(SIGINT)?, catch(SIGTERM)?);
         // The producer bounds the tickets that have no answer.
         let (tickets, issued) = mpsc::unbounded_channel();
         // An output that blocks must not keep the signals from being heard.
@@ -109,8 +118,8 @@ impl Send {
                 outcome.and(printed?)
             }
             stall = stall(progress.clone(), patience) => Err(stall),
-            _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
-            _ = terminations.recv() => Err(anyhow!("terminated")),
+            _ = interrupts.read_u8() => Err(anyhow!("interrupted")),
+            _ = terminations.read_u8() => Err(anyhow!("terminated")),
         };
         let Progress { given, skipped, saved_through, receipt, .. } = progress.borrow().clone();
         if let Err(error) = outcome {
@@ -120,7 +129,7 @@ impl Send {
                 Some(ProducerError::Forgotten(_) | ProducerError::Conflict(_) | ProducerError::Unverifiable(_)) => {
                     error.context(saved)
                 }
-                _ => error.context(format!("{saved}; to go on, repeat with `--resume {name}`")),
+                _ => error.context(format!("{saved}; to go on, repeat with {}", resume_hint(name))),
             });
         }
         let saved = format!("saved {given} message{} as {name}", if given == 1 { "" } else { "s" });
@@ -130,7 +139,7 @@ impl Send {
         }
         match &self.receipt {
             Some(path) => scree_node::output::write_synced(path, &receipt).with_context(|| {
-                format!("cannot write {}; for the receipt, repeat with `--resume {name}`", path.display())
+                format!("cannot write {}; for the receipt, repeat with {}", path.display(), resume_hint(name))
             }),
             None => Ok(()),
         }
@@ -141,15 +150,15 @@ impl Send {
         &self,
         producer: Producer,
         name: &str,
-        arrivals: &mut Arrivals,
+        arrivals: &Arrivals,
         tickets: mpsc::UnboundedSender<Ticket>,
     ) -> Result<()> {
         // No input is used up for a name that the sender refuses.
         let mut progress = producer.progress();
-        let is_answered = arrivals.during(progress.wait_for(|progress| progress.skipped.is_some())).await.is_ok();
+        let is_answered = progress.wait_for(|progress| progress.skipped.is_some()).await.is_ok();
         if is_answered && self.resume.is_none() {
             // Before anything is sent, since not every end of a process leaves it time for last words.
-            say(&format!("sending; if this run is cut short, repeat it with `--resume {name}`"));
+            say(&format!("sending; if this run is cut short, repeat it with {}", resume_hint(name)));
         }
         let (drafts, input) = mpsc::channel(READ_AHEAD_LINES_MAX);
         let fed = tokio::select! {
@@ -163,7 +172,7 @@ impl Send {
     }
 
     /// It never ends.
-    async fn read_ahead(&self, arrivals: &mut Arrivals, drafts: mpsc::Sender<Drafted>) -> Result<()> {
+    async fn read_ahead(&self, arrivals: &Arrivals, drafts: mpsc::Sender<Drafted>) -> Result<()> {
         let mut lines = Lines::of_stdin();
         while let Some(next) = self.next_draft(&mut lines, arrivals).await.with_context(|| lines.place()).transpose() {
             let is_last = next.is_err();
@@ -202,7 +211,7 @@ impl Send {
     async fn next_draft(
         &self,
         lines: &mut Lines,
-        arrivals: &mut Arrivals,
+        arrivals: &Arrivals,
     ) -> Result<Option<(Draft, SemaphorePermit<'static>)>> {
         let Some(Line { bytes, is_whole }) = lines.next().await? else { return Ok(None) };
         ensure!(
@@ -210,10 +219,15 @@ impl Send {
             "it has no newline and may have been cut off, so it was left out; `--unterminated` sends such a line"
         );
         let payload = if self.files { read_file(Path::new(OsStr::from_bytes(&bytes))).await? } else { bytes };
-        let draft = self.draft(payload, arrivals.time_of(lines.bytes));
+        let draft = self.draft(payload, arrivals.time_of(lines.bytes, lines.read_bytes()));
         let room = READ_AHEAD_BYTES.acquire_many(draft.bytes() as u32).await?;
         Ok(Some((draft, room)))
     }
+}
+
+/// If a shell changed the name, all would be sent again under another.
+fn resume_hint(name: &str) -> String {
+    format!("`--resume {}`", shlex::try_quote(name).expect("no argument holds a NUL"))
 }
 
 fn header(text: &str) -> Result<(String, String)> {
@@ -261,4 +275,11 @@ async fn stall(mut progress: watch::Receiver<Progress>, patience: Duration) -> a
         }
     }
     std::future::pending().await
+}
+
+/// Gives a byte for each such signal, which no longer ends the process.
+fn catch(signal: i32) -> Result<UnixStream> {
+    let (news, handler) = UnixStream::pair()?;
+    signal_hook::low_level::pipe::register(signal, handler.into_std()?)?;
+    Ok(news)
 }
