@@ -95,6 +95,7 @@ What those need to know:
 
 ## Routing
 
+- [The long attack](long-attack.md). Verdicts outlive the corruption, so old blame shares one price.
 - [A layer that keeps promise 4](guarantee.md). Fixed rates, signed timetables, and turns with the fast router.
 - [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
 - [A code across paths](code-across-paths.md). Shards in place of copies, a price on the stake, and less work for a light load.
