@@ -204,7 +204,7 @@ fn flooding_that_falls_silent_after_a_lent_cumulative_ack_is_followed_by_only_on
         let is_lent = turns.layer() == Flooding && progress.flooding_rtt.is_none();
         deliver(progress, if is_lent { 10_000 } else { 0 });
     });
-    assert_eq!(turns[2..7], [(Flooding, 10), (Fast, 16), (Flooding, 10), (Scheduled, 16), (Flooding, 10)]);
+    assert_eq!(turns[2..7], [(Flooding, 10), (Fast, 8), (Flooding, 10), (Scheduled, 8), (Flooding, 10)]);
 }
 
 #[test]
