@@ -37,6 +37,12 @@ pub struct Settings {
     // journal entry is about it; "Confirming" in journal/losses.md is about the readers.
     /// Lets this end prune without waiting for those readers.
     pub drop_unconfirmed: bool,
+    // It gains gRPC producers that resume from their name's counts, without a bookmark. It is off because two programs
+    // under one name can then take each other's messages for their own. Turn it on where each name has one program,
+    // which has no bookmarks yet. Nothing was measured. See journal/bugs/plain-counts-pass-for-the-callers-own.md.
+    /// At the sender: tells a call without a bookmark how far its name has got. Earlier versions refuse the word.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_plain_counts: bool,
     /// Of the stream, unless that is `main`.
     #[serde(skip)]
     pub declaration: Option<Verified<Declaration>>,
@@ -80,6 +86,7 @@ impl Default for Settings {
             readers: Vec::new(),
             reader_lag_seconds: 30,
             drop_unconfirmed: false,
+            allow_plain_counts: false,
             declaration: None,
             parity: true,
         }

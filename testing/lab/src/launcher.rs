@@ -192,7 +192,14 @@ impl Retention {
             admins: addresses(Service::Admin)?,
             peer_addresses: addresses(Service::Peers)?,
             streams: Default::default(),
-            stream: scree_stream::Settings { window_messages, keep_bytes, segment_bytes, ..usual },
+            // Its producers resume from the counts, so that no resend makes up for a loss.
+            stream: scree_stream::Settings {
+                window_messages,
+                keep_bytes,
+                segment_bytes,
+                allow_plain_counts: true,
+                ..usual
+            },
             mesh: Default::default(),
         })
     }

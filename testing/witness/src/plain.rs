@@ -37,14 +37,21 @@ impl Mesh {
         let mut init = program("scree")?;
         init.args(["init", "--first-port", &first_port.to_string(), "--topology"]).arg(topology).arg("--dir").arg(dir);
         run(&mut init)?;
-        Ok(Mesh {
+        let mesh = Mesh {
             dir: dir.to_owned(),
             first_port,
             processes: BTreeMap::new(),
             mounts: Vec::new(),
             environment: Vec::new(),
             provoked: &[],
-        })
+        };
+        // The producers resume from the counts.
+        let further = streams.as_object().into_iter().flatten().map(|(name, _)| format!("endpoint.streams.{name}"));
+        for table in further.chain(["endpoint".to_owned()]) {
+            let key = format!("{table}.stream.allow_plain_counts");
+            ENDPOINTS.iter().try_for_each(|node| mesh.configure(node, &key, true))?;
+        }
+        Ok(mesh)
     }
 
     /// Addresses that `init` left unused.

@@ -22,6 +22,7 @@ pub struct Sending {
     pub switchboard: Switchboard,
     /// As of the last request. Refusals then say nothing of the window.
     pub is_closed: bool,
+    allows_plain_counts: bool,
     shared_names: SharedNames,
     gauge: Gauge,
     has_logged_loss: bool,
@@ -57,6 +58,7 @@ impl Role for Sending {
             leadership,
             switchboard: Switchboard::default(),
             is_closed: false,
+            allows_plain_counts: settings.allow_plain_counts,
             shared_names: SharedNames::default(),
             gauge: Gauge::new(settings),
             has_logged_loss: false,

@@ -331,6 +331,7 @@ impl Call {
                 ));
             }
             sending.switchboard.connect(ProducerId::of(&producer), self.mailbox.clone());
+            self.own_counts = OwnCounts::new(sending.allows_plain_counts);
             Ok(())
         })?;
         self.verifier = after.map(|after| Verifier::new(&producer, after));
@@ -371,6 +372,9 @@ impl Call {
                 }
             };
             let has_passed = answer.as_ref().is_none_or(|answer| answer.refusal.is_none());
+            last_seq_of(first_seq, payloads)
+                .into_iter()
+                .for_each(|last_seq| self.own_counts.note_sent(first_seq, last_seq));
             self.own_counts.handle_request(answer.as_ref(), last_seq_of(first_seq, payloads).filter(|_| has_passed));
             self.count_gate.handle_request(seqs_of(first_seq, payloads), answer.as_ref(), self.is_behind_refusal);
             Ok(Poll::Ready(sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal)))
@@ -483,7 +487,7 @@ impl Call {
         self.is_behind_refusal |= answer.refusal.as_ref().is_some_and(|it| it.reason != Reason::OutOfSequence);
         let verification = self.verifier.as_mut().map(|verifier| verifier.judge(&mut answer));
         answer.refusal.iter().try_for_each(check_passing)?;
-        let count_max = if verification.is_some() { u64::MAX } else { self.own_counts.known_through() };
+        let count_max = if verification.is_some() { u64::MAX } else { self.own_counts.limit(&mut answer)? };
         let response = Response { answer, verification, positions: Vec::new(), count_max };
         self.saved_through = response.saved_through();
         self.add_positions(response)

@@ -18,6 +18,15 @@ pub fn ready_mesh() -> Mesh {
     mesh
 }
 
+/// The same for producers that resume from their name's counts.
+pub fn counting_mesh() -> Mesh {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.allow_plain_counts = true);
+    mesh.start_all();
+    mesh.succeed("send", "ready\n");
+    mesh
+}
+
 pub async fn channel(mesh: &Mesh, node: &str) -> Channel {
     connect(&mesh.api(node).to_string()).await.unwrap()
 }

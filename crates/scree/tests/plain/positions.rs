@@ -44,7 +44,7 @@ async fn ask(mesh: &Mesh, name: &str, positions_from: u64) -> Vec<Option<u64>> {
 #[tokio::test]
 async fn positions_are_true_also_from_a_sender_that_has_lost_its_disk() {
     let mut mesh = Mesh::init();
-    mesh.configure_stream(|stream| stream.segment_bytes = 64 << 10);
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.allow_plain_counts) = (64 << 10, true));
     mesh.start_all();
     let told = tokio::join!(send(&mesh, "a"), send(&mesh, "b"));
     let messages = read_all(&mesh).await;
@@ -67,6 +67,7 @@ async fn positions_are_true_also_from_a_sender_that_has_lost_its_disk() {
 async fn what_is_pruned_has_no_position_and_lies_before_the_first_that_is_kept() {
     let mut mesh = Mesh::init();
     mesh.configure_stream(|stream| (stream.segment_bytes, stream.keep_bytes) = (64 << 10, Some(256 << 10)));
+    mesh.configure_stream(|stream| stream.allow_plain_counts = true);
     mesh.start_all();
     let kept = describe(channel(&mesh, "receiver").await).await.unwrap();
     assert_eq!((kept.first_position, kept.end_position), (1, 0));

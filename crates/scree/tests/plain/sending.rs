@@ -11,7 +11,7 @@ use scree_api::v1::{Bookmark, SubmitRequest};
 use tokio::time::timeout;
 use tokio_stream::StreamExt;
 
-use crate::clients::{channel, ready_mesh, request, submit};
+use crate::clients::{channel, counting_mesh, ready_mesh, request, submit};
 use crate::mesh::{Mesh, PATIENCE, Process, wait_until};
 
 #[track_caller]
@@ -21,7 +21,7 @@ fn await_count(mesh: &Mesh, count: &str, position: u64) {
 
 #[tokio::test]
 async fn a_sender_that_is_catching_up_offers_no_number_that_is_taken() {
-    let mut mesh = Mesh::running();
+    let mut mesh = counting_mesh();
     mesh.succeed("send --resume p", "a\nb\nc\n");
     ["sender", "receiver"].iter().for_each(|node| mesh.kill(node));
     mesh.start("sender");
@@ -40,7 +40,7 @@ async fn a_sender_that_is_catching_up_offers_no_number_that_is_taken() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_producer_that_goes_on_from_next_seq_outlasts_the_catching_up() {
-    let mut mesh = Mesh::running();
+    let mut mesh = counting_mesh();
     mesh.succeed("send --resume p", "a\nb\nc\n");
     ["sender", "receiver"].iter().for_each(|node| mesh.kill(node));
     mesh.start("sender");

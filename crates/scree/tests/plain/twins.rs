@@ -11,7 +11,7 @@ use scree_log::{Disk, Folder};
 use scree_stream::Refusal;
 use tonic::Code;
 
-use crate::clients::{channel, ready_mesh, request, submit};
+use crate::clients::{channel, counting_mesh, ready_mesh, request, submit};
 use crate::mesh::{Mesh, lines, wait_until};
 use crate::storage::replace_disk;
 
@@ -161,17 +161,14 @@ async fn run_plain(mesh: &Mesh, first_seq: u64, letters: &str) -> Result<u64, Co
 
 #[tokio::test]
 async fn a_plain_producer_that_asks_anew_after_a_conflict_is_not_told_that_its_message_is_saved() {
-    let mesh = Mesh::running();
-    mesh.succeed("send", "caught up\n");
+    let mesh = counting_mesh();
     assert_eq!([run_plain(&mesh, 1, "a").await, run_plain(&mesh, 1, "x").await], [Ok(1), Err(Code::AlreadyExists)]);
     assert_eq!(run_plain(&mesh, 1, "").await, Err(Code::AlreadyExists));
     assert_eq!(run(&mesh, Bookmark::default(), "ab").await.unwrap().saved_through, 2);
 }
 
-/// Its own message 1 has never arrived, so its question has the bytes and the past of the other program's. See
-/// `journal/comparing-repeats.md`.
+/// Its own message 1 has never arrived, so its question has the bytes and the past of the other program's.
 #[tokio::test]
-#[should_panic(expected = "another's message passes for its own")]
 async fn nor_is_one_whose_message_was_lost_on_the_way() {
     let mesh = Mesh::running();
     mesh.succeed("send", "caught up\n");
@@ -179,11 +176,33 @@ async fn nor_is_one_whose_message_was_lost_on_the_way() {
     assert_ne!(run_plain(&mesh, 1, "").await, Ok(1), "another's message passes for its own");
 }
 
+#[tokio::test]
+async fn by_default_a_plain_call_is_told_only_of_the_messages_that_it_has_sent() {
+    let mesh = ready_mesh();
+    assert_eq!([run_plain(&mesh, 1, "").await, run_plain(&mesh, 1, "abc").await], [Ok(0), Ok(3)]);
+    for (first_seq, letters, outcome) in [
+        (1, "", Err(Code::FailedPrecondition)),
+        (9, "x", Err(Code::FailedPrecondition)),
+        (1, "a", Ok(1)),
+        (2, "bcd", Ok(4)),
+        (5, "e", Ok(5)),
+    ] {
+        assert_eq!(run_plain(&mesh, first_seq, letters).await, outcome, "{first_seq} {letters}");
+    }
+    let repeat = |seq, letter: &'static str| SubmitRequest { payloads: vec![letter.into()], ..request("p", seq, 0, 0) };
+    let mut open = OpenCall::new(&mesh, [repeat(1, "a")]).await;
+    assert_eq!(open.answer().await, (1, 1, None));
+    for (request, count) in [(request("p", 1, 0, 0), 1), (repeat(2, "b"), 2)] {
+        open.0.send(request).unwrap();
+        assert_eq!(open.answer().await, (count, count, None));
+    }
+}
+
 /// Its producer may have numbered them by a displaced sender's counts.
 #[tokio::test]
 async fn a_plain_call_that_begins_with_other_messages_under_used_numbers_is_not_told_that_they_are_saved() {
     let mut mesh = Mesh::init();
-    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 14);
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.allow_plain_counts) = (1 << 14, true));
     mesh.start_all();
     for (seq, letter) in (1..).zip(["a", "b", "c"]) {
         mesh.succeed("send", &lines(1..=300));
@@ -221,7 +240,7 @@ async fn a_plain_call_that_begins_with_other_messages_under_used_numbers_is_not_
 /// A copy of its machine may have taken over, and would call saved whatever is numbered by an old count.
 #[tokio::test]
 async fn a_sender_that_is_cut_off_tells_a_plain_call_no_number_that_it_does_not_know() {
-    let mut mesh = ready_mesh();
+    let mut mesh = counting_mesh();
     assert_eq!(run_plain(&mesh, 1, "ab").await, Ok(2));
     mesh.kill("receiver");
     let mut client = SenderClient::new(channel(&mesh, "sender").await);
@@ -263,7 +282,7 @@ impl OpenCall {
 /// It learns where the name stands by keeping silent, by asking, or by its next message.
 #[tokio::test]
 async fn what_a_plain_call_had_refused_during_a_catch_up_is_compared_before_it_hears_any_count() {
-    let mut mesh = ready_mesh();
+    let mut mesh = counting_mesh();
     let cases = Vec::from_iter([None, Some(0), Some(1)].into_iter().flat_map(|next| [(next, 1), (next, 2)]));
     let name = |index| format!("p{index}");
     for index in 0..cases.len() {
@@ -290,7 +309,7 @@ async fn what_a_plain_call_had_refused_during_a_catch_up_is_compared_before_it_h
 
 #[tokio::test]
 async fn a_plain_call_cannot_go_on_behind_a_refused_message_whose_number_another_program_has_used() {
-    let mesh = ready_mesh();
+    let mesh = counting_mesh();
     let mut refused = OpenCall::new(&mesh, [request("p", 1, 1, scree_api::PAYLOAD_BYTES_MAX + 1)]).await;
     assert_eq!(refused.answer().await, (0, 0, Some(1)));
     assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
@@ -301,7 +320,7 @@ async fn a_plain_call_cannot_go_on_behind_a_refused_message_whose_number_another
 
 #[tokio::test]
 async fn a_plain_call_hears_nothing_unasked_of_another_programs_message_and_its_own_is_compared() {
-    let mesh = ready_mesh();
+    let mesh = counting_mesh();
     for (name, is_same) in [("p", true), ("q", false)] {
         let mut early = OpenCall::new(&mesh, [request(name, 1, 0, 0)]).await;
         assert_eq!(early.answer().await, (0, 0, None));
@@ -319,7 +338,7 @@ async fn a_plain_call_hears_nothing_unasked_of_another_programs_message_and_its_
 
 #[tokio::test]
 async fn nor_does_it_tell_a_call_that_was_open_before_or_that_repeats_the_last_message() {
-    let mut mesh = ready_mesh();
+    let mut mesh = counting_mesh();
     let mut open = OpenCall::new(&mesh, [request("p", 1, 1, 1)]).await;
     while open.answer().await != (1, 1, None) {}
     mesh.kill("receiver");
@@ -337,7 +356,7 @@ async fn nor_does_it_tell_a_call_that_was_open_before_or_that_repeats_the_last_m
 
 #[tokio::test]
 async fn a_refusal_that_was_withheld_still_comes_if_the_call_sends_again() {
-    let mut mesh = ready_mesh();
+    let mut mesh = counting_mesh();
     assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
     mesh.kill("receiver");
     let mut call = OpenCall::new(&mesh, [request("p", 3, 1, 1), request("p", 2, 1, 1)]).await;

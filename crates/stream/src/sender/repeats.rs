@@ -66,7 +66,7 @@ impl Intake {
             self.checksum_at(backlog, lookup, progress, seq).map(|checksum| {
                 let detail = format!(
                     "UNVERIFIABLE: this sender can no longer compare messages {first_seq} to {last_seq} from {name} \
-                     with the stream's; ask for the counts and send what follows them, or begin with a bookmark (`after`)"
+                     with the stream's; begin with a bookmark (`after`), or with the message after the last that was saved"
                 );
                 checksum.ok_or(Unmatched { reason: Reason::Unverifiable, detail, is_other: false })
             })
