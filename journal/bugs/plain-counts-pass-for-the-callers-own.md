@@ -22,6 +22,7 @@ A call without a bookmark is told nothing beyond the last message that it has se
 | **Refuse only where the counts would cover what the call has not shown** | Only programs that resume from the counts have to change. |
 
 `allow_plain_counts` gives the old answers, and with it the old guard for names that have had a conflict. The lab and the witness set it, since a resend would hide a loss from them.
+Independent checks that resume from the counts run unchanged behind [a wrapper that sets it](../patches/scree-with-plain-counts).
 What lies before a call's first message is still taken for its own, as with a bookmark that has no checksum.
 
 ## Test
