@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
+use crate::parity::files::lacked_in;
 use crate::parity::mended::Mended;
 use crate::record::{self, Scanner, UnmendedUntil};
 use crate::segment::{Segment, SegmentId, salt_of_unsealed_name};
@@ -92,16 +93,31 @@ impl Log {
         offcut: &Offcut,
         mut visit: impl FnMut(Record, Option<Tag>) -> io::Result<()>,
     ) -> io::Result<bool> {
+        let (log, owned) = (self.clone(), offcut.clone());
         let mut scanner = match self.disk().open_to_read(&offcut.name()) {
             Err(error) if is_damage(&error) || error.kind() == io::ErrorKind::NotFound => return Ok(false),
             file => Scanner::new(file?, offcut.segment.id.salt),
-        };
+        }
+        .or_else(move |unmended_until| {
+            let mended = Mended::open_loose(log.disk(), &owned.segment, &owned.name(), unmended_until)?;
+            Ok(mended.map(|mended| Box::new(mended) as _))
+        });
         while let Some(entry) = scanner.next(offcut.segment.bytes)? {
             if is_within(&entry.record, Some(offcut.span())) {
                 visit(entry.record, entry.tag)?;
             }
         }
-        Ok(scanner.bad_until == 0)
+        Ok(scanner.blind_until() == 0)
+    }
+
+    /// The positions that the device does not give of it, even with its parity.
+    pub fn lacked_in_offcut(&self, offcut: &Offcut) -> io::Result<Spans> {
+        let (name, segment) = (offcut.name(), &offcut.segment);
+        let read = || match Mended::open_loose(self.disk(), segment, &name, UnmendedUntil::default())? {
+            Some(mended) => lacked_in(Box::new(mended), segment),
+            None => lacked_in(self.disk().open_uncached(&name)?, segment),
+        };
+        or_if_gone(read(), Spans::default())
     }
 
     /// Keeps records that no segment has, as a cut would. They follow on from each other, and no client knew `salt`.
@@ -121,6 +137,10 @@ impl Log {
             Cut::Void => self.disk().remove(&offcut.name()),
             _ => self.disk().rename(&offcut.name(), &Offcut { cut, ..offcut.clone() }.name()),
         };
-        or_if_gone(judged, ())
+        or_if_gone(judged, ())?;
+        if cut == Cut::Void {
+            self.remove_parity_of_offcut(&offcut.segment);
+        }
+        Ok(())
     }
 }

@@ -9,12 +9,14 @@ use serde::{Deserialize, Serialize};
 use crate::Overreach;
 use crate::recovery::overrule::{Shown, StopId};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Report {
     pub state: State,
     #[serde(skip)]
     pub stop: Option<Stop>,
     /// Of a stop that an overrule must name, since it gives up messages or vouches for a folder.
+    #[serde(skip_deserializing)]
     pub stop_id: Option<StopId>,
     /// Why it is not running, or else the latest failure of background work.
     pub detail: Option<String>,
@@ -40,10 +42,18 @@ pub struct Report {
     pub log_bytes: u64,
     /// The part of that in which this end could not mend rot by itself. The file that is being written always counts.
     pub bytes_without_parity: u64,
+    /// That is over two files, and stays so until the disk has more room.
+    pub lacks_room_for_parity: bool,
+    /// The positions of the files that have rotted, and that are whole only with their parity until they are written anew.
+    pub flawed: Spans,
     /// How many damaged files this process has mended from their parity.
     pub mended_files: u64,
     /// This end needs nothing up to here, since it or the receiver has pruned it.
     pub pruned_through: u64,
+    /// The sender has pruned these positions, and the receiver keeps them.
+    pub only_at_receiver: Spans,
+    /// Of running time since the whole log was last read from the device, in whole hours.
+    pub unscanned_hours: u64,
     /// Saved positions that this end lacks, and is backfilling unless they are lost.
     pub missing: Spans,
     /// Those of them whose only copy, if there is one, is on a disk that fails to read it.
@@ -72,7 +82,7 @@ pub struct Report {
     pub refilled_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setback {
     pub reason: String,
     /// The last that the reader's store may count as done, if that is the trouble.

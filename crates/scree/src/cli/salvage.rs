@@ -117,7 +117,7 @@ impl Salvage {
     fn load(&self, config: &Path) -> Result<Config> {
         let config = Config::load(config)?;
         note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
-        scree_endpoint::stream_config(&config, self.stream.as_deref().unwrap_or(MAIN))
+        config.stream(self.stream.as_deref().unwrap_or(MAIN)).config()
     }
 
     /// The chosen stream's folder, if `path` is one of `main`'s that has it.
@@ -170,7 +170,7 @@ impl Salvage {
         if let Some(leader) = answer.status.other_leader() {
             bail!("{leader} leads; give --at the admin addresses of all members");
         }
-        let own = answer.status.stream.context("the sender has yet to learn which stream it has")?;
+        let own = answer.status.stream.clone().context("the sender has yet to learn which stream it has")?;
         if let Some(other) = streams.iter().map(StreamId::to_string).chain(self.stream_id.clone()).find(|it| *it != own)
         {
             bail!("these files are of the stream {other}, and the sender has {}", printable(&own));

@@ -37,6 +37,8 @@ pub enum PeerMessage {
         /// With the first answer to each incarnation.
         ages: Vec<Age>,
     },
+    /// From a sender's leader, ahead of the stock with that serial: all that the receiver lacks and was not given.
+    Owed { serial: u64, spans: Vec<(u64, u64)> },
 }
 
 /// What one member's folder has.
@@ -74,6 +76,7 @@ pub struct Peers {
     is_resting: bool,
     /// For the next tending.
     pub ages: Option<Vec<Age>>,
+    pub owed: Option<Spans>,
 }
 
 /// One incarnation of another member.
@@ -138,6 +141,7 @@ impl Peers {
             job: None,
             is_resting: false,
             ages: None,
+            owed: None,
         }
     }
 
@@ -166,6 +170,12 @@ impl Peers {
                     peer.stock = Some(stock);
                     peer.measure(&self.base);
                     peer.raise(&self.base, retention);
+                }
+                Some(PeerMessage::Owed { serial, spans: owed })
+                    if member.leader() == Some(seat)
+                        && peer.stock.as_ref().is_none_or(|known| known.serial <= serial) =>
+                {
+                    self.owed = Some(spans(&owed));
                 }
                 Some(PeerMessage::Ask { id, first, last }) => peer.want = Some((id, Span::new(first.max(1), last))),
                 Some(PeerMessage::Give { id, base, first, last, ages }) => {
@@ -216,7 +226,7 @@ impl Peers {
     }
 
     /// Tells every peer what this member has.
-    pub fn announce(&mut self, inventory: &Inventory, retention: &Retention, missing: u64) {
+    pub fn announce(&mut self, inventory: &Inventory, retention: &Retention, missing: u64, owed: Option<&Spans>) {
         let unreadable = inventory.unreadable.iter().chain(inventory.suspects.iter()).collect();
         let (held, unreadable) = (abridge(&inventory.held), abridge(&unreadable));
         self.stocks += 1;
@@ -233,6 +243,11 @@ impl Peers {
             shared: None,
         };
         for (&seat, peer) in &self.peers {
+            // That nothing is owed matters only to one that has files which it may be sparing.
+            let may_spare = peer.stock.as_ref().is_some_and(|it| it.has_files_through(watermarks.sender));
+            if let Some(owed) = owed.filter(|owed| may_spare || !owed.is_empty()) {
+                self.outgoing.push((seat, PeerMessage::Owed { serial: self.stocks, spans: abridge(owed) }, Vec::new()));
+            }
             let shared = peer.stock.as_ref().map(|it| (it.base, self.base.shared_with(it.base)));
             self.outgoing.push((seat, PeerMessage::Stock(Stock { shared, ..stock.clone() }), Vec::new()));
         }
@@ -386,8 +401,16 @@ impl Peer {
 
 impl Stock {
     fn spans(&self) -> Spans {
-        self.held.iter().map(|&(first, last)| Span::new(first, last)).collect()
+        spans(&self.held)
     }
+
+    fn has_files_through(&self, position: u64) -> bool {
+        [&self.held, &self.unreadable, &self.untied].iter().any(|it| it.first().is_some_and(|span| span.0 <= position))
+    }
+}
+
+fn spans(pairs: &[(u64, u64)]) -> Spans {
+    pairs.iter().map(|&(first, last)| Span::new(first, last)).collect()
 }
 
 fn clock(now: Instant) -> u32 {
