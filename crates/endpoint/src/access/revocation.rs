@@ -9,13 +9,13 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
 use tokio_rustls::rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use tokio_rustls::rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
-type Check = dyn Fn(&[CertificateDer<'static>], UnixTime) -> bool + Send + Sync;
+type Check = dyn Fn(&[CertificateDer<'static>], UnixTime) -> Option<CertificateError> + Send + Sync;
 
 pub struct Revoking {
-    /// It knows all authorities, also the revoked ones.
+    /// It knows all authorities, also those that are revoked or have expired.
     pub verifier: Arc<dyn ClientCertVerifier>,
     /// For a chain that has passed that.
-    pub is_revoked: Box<Check>,
+    pub refusal: Box<Check>,
 }
 
 impl std::fmt::Debug for Revoking {
@@ -33,7 +33,7 @@ impl ClientCertVerifier for Revoking {
     ) -> Result<ClientCertVerified, Error> {
         let verified = self.verifier.verify_client_cert(own, issuers, now)?;
         let chain = Vec::from_iter([own].into_iter().chain(issuers).map(|it| it.clone().into_owned()));
-        if (self.is_revoked)(&chain, now) { Err(CertificateError::Revoked.into()) } else { Ok(verified) }
+        (self.refusal)(&chain, now).map_or(Ok(verified), |why| Err(why.into()))
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
