@@ -239,6 +239,28 @@ def test_a_receiver_that_knows_nothing_of_the_past_refuses_those_who_asked_befor
     assert outcomes() == {"refused"}
 
 
+def test_but_not_a_reader_of_the_oldest_if_all_that_is_pruned_is_older(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder, stream={"segment_bytes": 16 << 10, "keep_bytes": 1 << 16})
+    await_leader(site, "sender")
+    site.kill("receiver")
+    shutil.copytree(folder / "receiver", folder / "copy")
+    site.start("receiver")
+    status = ["status", "--json", "--at", site.addresses("sender", ADMIN)]
+    eventually(lambda: fill(site, 10, size=1000) or json.loads(run_scree(*status).stdout)["pruned_through"])
+    for node in ["r0", "receiver"]:
+        site.kill(node)
+    shutil.rmtree(folder / "receiver")
+    (folder / "copy").rename(folder / "receiver")
+    site.start("receiver")
+    with grpc.insecure_channel(site.addresses("receiver", API)) as channel:
+        call = channel.unary_unary(
+            "/scree.v1.Receiver/Locate", LocateRequest.SerializeToString, LocateResponse.FromString
+        )
+        stamp = call(LocateRequest(start=LocateRequest.OLDEST, wants_only_stamp=True), wait_for_ready=True).stamp
+        site.start("r0")
+        assert call(LocateRequest(start=LocateRequest.OLDEST, stamp=stamp), PATIENCE_S).from_position > 1
+
+
 def test_kafkas_latest_offset_is_that_of_the_first_question(stack: ExitStack, folder: Path) -> None:
     site = Site(stack, folder)
     fill(site, 3)

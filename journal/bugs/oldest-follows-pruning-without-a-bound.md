@@ -14,9 +14,11 @@ The library asked for the oldest position again whenever it had yielded nothing,
 
 The repeat brings the reader's stamp, and the receiver refuses any start if it has pruned what came after [the reader began](../readers-starts.md#as-of-the-readers-beginning).
 
+A storm then showed a needless refusal: a replaced receiver that has yet to hear the sender knows of no message, so all that was ever pruned seemed new. There, the time of the oldest message kept now decides.
+
 ## Test
 
-`test_the_oldest_never_follows_pruning_beyond_what_was_there` in `tests/test_starts.py`.
+`test_the_oldest_never_follows_pruning_beyond_what_was_there` and `test_but_not_a_reader_of_the_oldest_if_all_that_is_pruned_is_older` in `tests/test_starts.py`.
 
 ## Cost
 

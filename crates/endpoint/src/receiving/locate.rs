@@ -80,6 +80,21 @@ impl Beginning {
         let is_later = past.is_before_term && end > 0 && call.off_thread(accepted).await? > Some(self.unix_us);
         Ok((!is_later).then_some(end))
     }
+
+    /// Whether all that is pruned is older, although the receiver did not know of it then. Only the times tell that.
+    async fn follows_pruning(
+        self,
+        call: &Call,
+        kept: &Horizon,
+        horizons: watch::Receiver<Horizon>,
+        allow_behind: bool,
+    ) -> Result<bool, CallError> {
+        if kept.first_kept() > self.past(call)?.end.max(kept.saved_before) {
+            return Ok(false);
+        }
+        let oldest = search(call, kept, horizons, 0, allow_behind).await?;
+        Ok(oldest.is_some_and(|(_, accepted_unix_us)| accepted_unix_us <= Some(self.unix_us)))
+    }
 }
 
 /// It needs no sender.
@@ -106,9 +121,9 @@ pub async fn locate(service: &Service, rights: &Rights, request: Request) -> Res
     let found = match start {
         Start::Oldest => Some((horizon.first_kept(), None)),
         Start::Now => None,
-        Start::Time { unix_us } => {
-            search(&call, &horizon, horizons, unix_us, allow_behind).await?.or(Some((horizon.through + 1, None)))
-        }
+        Start::Time { unix_us } => search(&call, &horizon, horizons.clone(), unix_us, allow_behind)
+            .await?
+            .or(Some((horizon.through + 1, None))),
     };
     let past = beginning.past(&call)?;
     let (position, accepted_unix_us) = match found {
@@ -125,7 +140,10 @@ pub async fn locate(service: &Service, rights: &Rights, request: Request) -> Res
         _ => Location { position, accepted_unix_us, ..Location::default() },
     };
     let (first_kept, first_new) = (horizon.first_kept(), past.lowest_end() + 1);
-    if first_kept > first_new && !location.is_held_back {
+    if first_kept > first_new
+        && !location.is_held_back
+        && !beginning.follows_pruning(&call, &horizon, horizons, allow_behind).await?
+    {
         return Err(Cause::OutOfRange.with(format!(
             "position {first_new} may have come since this reader began, and is no longer kept; the stream can be \
              read from {first_kept}"
