@@ -13,12 +13,15 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use tokio_rustls::rustls::server::danger::ClientCertVerifier;
 use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use tokio_rustls::rustls::version::TLS13;
-use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+use tokio_rustls::rustls::{CertificateError, RootCertStore, ServerConfig};
 use x509_parser::oid_registry as oids;
 use x509_parser::prelude::{GeneralName, X509Certificate};
 
 use super::forms;
 use super::revocation::Revoking;
+
+/// Of issuers above an authority. It ends the search among those that have signed each other.
+const LINE_MAX: usize = 6;
 
 pub struct Policy {
     /// Of the endpoint's own certificate and of the clients' authorities.
@@ -30,8 +33,8 @@ pub struct Policy {
 /// Whom the policy admits. Each handshake asks it too.
 struct Trust {
     authorities: Vec<CertificateDer<'static>>,
-    /// For those of them that are not revoked, if any.
-    verifier: Option<Arc<dyn ClientCertVerifier>>,
+    /// Those of them that are not revoked, each with its last second. The verifier heeds no anchor's dates.
+    anchors: Vec<(CertificateDer<'static>, u64)>,
     /// Serial numbers, and SHA-256 fingerprints for where two authorities have given out the same number.
     revoked: Vec<String>,
 }
@@ -57,12 +60,12 @@ impl Policy {
         let expiries = chain.iter().chain(&authorities).map(|der| Ok(expiry(&parse(der)?))).collect::<Result<_>>()?;
 
         let verifier = verifier_for(authorities.iter())?;
-        let trust = Arc::new(Mutex::new(Trust { authorities, verifier: None, revoked: Vec::new() }));
+        let trust = Arc::new(Mutex::new(Trust { authorities, anchors: Vec::new(), revoked: Vec::new() }));
         let shared = trust.clone();
-        let is_revoked = Box::new(move |chain: &[_], now| lock(&shared).check(chain, now).is_err());
+        let refusal = Box::new(move |chain: &[_], now| lock(&shared).refusal(chain, now));
         let mut server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(Arc::new(Revoking { verifier, is_revoked }))
+            .with_client_cert_verifier(Arc::new(Revoking { verifier, refusal }))
             .with_single_cert(chain, read_key(&config.key)?)
             .with_context(|| format!("{} is not the key of {}", config.key.display(), config.certificate.display()))?;
         server.session_storage = Arc::new(NoServerSessionStorage {});
@@ -115,7 +118,7 @@ impl Policy {
 
     /// Judges by the time that the credential was shown, so that no clock ever ends a connection.
     pub(super) fn check(&self, Credential { chain, shown_at, .. }: &Credential) -> Result<()> {
-        lock(&self.trust).check(chain, *shown_at)
+        lock(&self.trust).check(chain, *shown_at, shown_at.as_secs())
     }
 }
 
@@ -126,7 +129,16 @@ fn lock(trust: &Mutex<Trust>) -> MutexGuard<'_, Trust> {
 impl Trust {
     fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
-        self.verifier = verifier_for(self.authorities.iter().filter(|it| !self.is_under_revoked(it))).ok();
+        let unrevoked = self.authorities.iter().filter(|it| !self.is_under_revoked(it));
+        self.anchors = unrevoked.map(|it| (it.clone(), self.last_second(it, LINE_MAX))).collect();
+    }
+
+    /// An authority expires with its issuer, which `client_ca` may list both as it was and as it has been renewed.
+    fn last_second(&self, authority: &CertificateDer<'static>, depth: usize) -> u64 {
+        let Ok(own) = parse(authority) else { return 0 };
+        let is_issuer = |der: &&CertificateDer| parse(der).is_ok_and(|it| it.subject() == own.issuer());
+        let issuers = self.authorities.iter().filter(|_| depth > 0 && own.issuer() != own.subject()).filter(is_issuer);
+        issuers.map(|it| self.last_second(it, depth - 1)).max().unwrap_or(u64::MAX).min(expiry(&own).unix_s)
     }
 
     /// `client_ca` may list an intermediate authority beside its root.
@@ -139,9 +151,16 @@ impl Trust {
         line.any(|it| self.check_unrevoked(it).is_err())
     }
 
-    fn check(&self, chain: &[CertificateDer<'static>], shown_at: UnixTime) -> Result<()> {
+    /// For a chain that would pass if no authority had expired, and nothing were revoked.
+    fn refusal(&self, chain: &[CertificateDer<'static>], now: UnixTime) -> Option<CertificateError> {
+        self.check(chain, now, now.as_secs()).err()?;
+        Some(if self.check(chain, now, 0).is_ok() { CertificateError::Expired } else { CertificateError::Revoked })
+    }
+
+    fn check(&self, chain: &[CertificateDer<'static>], shown_at: UnixTime, anchors_at_s: u64) -> Result<()> {
         chain.iter().try_for_each(|certificate| self.check_unrevoked(certificate))?;
-        let verifier = self.verifier.as_ref().context("its authority is revoked")?;
+        let anchors = self.anchors.iter().filter(|(_, last_s)| anchors_at_s <= *last_s).map(|(it, _)| it);
+        let verifier = verifier_for(anchors).ok().context("its authority is revoked, or has expired")?;
         verifier.verify_client_cert(&chain[0], &chain[1..], shown_at)?;
         Ok(())
     }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use scree_base::SecretKey;
 use scree_node::key_file::{self, NodeKey};
 use scree_node::output::{self, Draft};
-use scree_node::{Config, Standing, key_notes, next_key, published};
+use scree_node::{Config, Standing, key_notes, next_key, original, published};
 
 /// Not `new`, which is what people call the files that they bring.
 const DRAFT_EXTENSION: &str = "installing";
@@ -81,7 +81,7 @@ impl Install {
         let (charter, key) = (charter.transpose()?, draft_key(&config.key, &next.key, &secret)?);
         charter.map(Draft::commit).transpose()?;
         if let Some(key) = key {
-            key_notes::pass_on(&config, &standing.charter, &secret);
+            config.site_streams().all.iter().for_each(|it| key_notes::pass_on(it, &standing.charter, &secret));
             key.commit()?;
             if let Err(error) = remove_source(&next.key) {
                 super::say(&format!("warning: a copy of the new key stays at {}: {error}", next.key.display()));
@@ -90,6 +90,7 @@ impl Install {
         if self.charter.is_some() {
             // A read-only folder does without.
             published::begin(&config, &standing.charter).ok();
+            original::vouch(&config, &standing.charter);
         }
         let (serial, key) = (identity.charter.edition.serial, identity.key.public().signing);
         outln!("{} has charter {serial} and key {key}, for its next SIGHUP or start", config.node)?;
