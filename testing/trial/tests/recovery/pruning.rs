@@ -233,8 +233,8 @@ fn a_full_receiver_lets_its_readers_in_since_only_their_time_makes_room() -> Out
     assert_eq!(sender(world).handle_submit("filler", 1, &[[7; 20_000]]), None);
     world.run_for(A_WHILE)?;
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
-    submit_filler(world, 2..=130)?;
-    world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
+    submit_filler(world, 2..=400)?;
+    assert_eq!(receiver(world).report().state, State::StorageFailed);
     world.start_sender(0).and(world.start_receiver()).unwrap();
     world.run_for(A_WHILE)?;
     assert!(read(world, 1, false).is_ok_and(|count| count > 0));
