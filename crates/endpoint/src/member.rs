@@ -152,6 +152,7 @@ impl<R: Role> Parts<R> {
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
+                Ok(Gossip::Access(member, digest)) => self.watch.note_access(member, digest),
                 Ok(Gossip::Question(nonce, it)) => drop(tasks.spawn(self.watch.clone().answer(from, nonce, it))),
                 Ok(Gossip::Answer(nonce, answer)) => self.watch.handle_answer(nonce, answer),
                 Ok(Gossip::Trust(its)) => {
@@ -240,6 +241,7 @@ impl<R: Role> Parts<R> {
                 role.leadership().seated.set_readers_disputed(are_readers_disputed);
             });
             self.watch.note_profile(self.node, profile.clone());
+            self.watch.tell_access(&profile);
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
             let Some((routes, silence)) = lead else {
                 comparison = Comparison::default();

@@ -5,6 +5,7 @@ pub mod flush;
 pub mod former_anchor;
 pub mod growth;
 pub mod hung;
+mod mounts;
 pub mod rehearsal;
 mod rings;
 pub mod room;
