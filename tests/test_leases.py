@@ -37,7 +37,7 @@ from test_pipelines import (
 
 # More than two leases.
 WATCH_S = 4
-# The monotonic clocks go back by the seconds in a file, as if they had stood still for so long.
+# One clock goes back by the seconds in a file, as if it had stood still for so long.
 SUSPENDABLE = b"""
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -48,19 +48,23 @@ static volatile long *slept;
 int clock_gettime(clockid_t id, struct timespec *time) {
     if (!slept) slept = mmap(0, 8, PROT_READ, MAP_SHARED, open(SLEPT, O_RDONLY), 0);
     int result = syscall(SYS_clock_gettime, id, time);
-    if (id == CLOCK_MONOTONIC) time->tv_sec -= *slept;
+    if (id == CLOCK) time->tv_sec -= *slept;
     return result;
 }
 """
 
 
 class Suspender:
-    def __init__(self, folder: Path):
+    def __init__(self, folder: Path, which: str = "CLOCK_MONOTONIC"):
         self._slept, clock = folder / "slept", folder / "clock.so"
         self._slept.write_bytes(bytes(8))
-        words = ["cc", "-shared", "-fPIC", f'-DSLEPT="{self._slept}"', "-xc", "-", "-o", str(clock)]
+        words = ["cc", "-shared", "-fPIC", f'-DSLEPT="{self._slept}"', f"-DCLOCK={which}", "-xc", "-", "-o", str(clock)]
         subprocess.run(words, input=SUSPENDABLE, check=True)
         self.environment = os.environ | {"LD_PRELOAD": str(clock)}
+
+    def set_back(self, seconds: int) -> None:
+        with self._slept.open("r+b") as slept:
+            slept.write(seconds.to_bytes(8, sys.byteorder))
 
     @contextmanager
     def suspended(self, process: subprocess.Popen[bytes]) -> Iterator[None]:
@@ -71,8 +75,7 @@ class Suspender:
             yield
             seconds = int(time.monotonic() - began) + 1
             time.sleep(began + seconds - time.monotonic())
-            with self._slept.open("r+b") as slept:
-                slept.write(seconds.to_bytes(8, sys.byteorder))
+            self.set_back(seconds)
         finally:
             process.send_signal(signal.SIGCONT)
 
@@ -331,6 +334,42 @@ def test_and_so_does_the_time_limit(plant: PlainMesh, stack: ExitStack, folder: 
     assert holder.read.wait(10) == 1
 
 
+def test_and_a_heartbeat_that_waits_for_its_program(plant: PlainMesh, stack: ExitStack, folder: Path) -> None:
+    program = """
+import sys, scree
+def tell(heartbeat):
+    print(scree.is_sender_alive(heartbeat), flush=True)
+    sys.stdin.readline()
+list(scree.Reader(sys.argv[1], on_heartbeat=tell))
+"""
+    suspender, pipes = Suspender(folder), {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    reader = start(stack, [sys.executable, "-c", program, plant.receiver_api], env=suspender.environment, **pipes)
+    reader.stdout.readline()
+    time.sleep(1)
+    with suspender.suspended(reader):
+        for node in ["sender", "receiver"]:
+            kill(plant, node)
+        time.sleep(2)
+        reader.stdin.write(b"\n")
+    time.sleep(1)
+    plant.start(stack, "receiver")
+    assert reader.stdout.readline() == b"False\n"
+
+
+def test_a_wall_clock_that_is_set_back_keeps_no_line_beyond_its_lease(
+    plant: PlainMesh, stack: ExitStack, folder: Path
+) -> None:
+    send(plant, 1)
+    suspender = Suspender(folder, "CLOCK_REALTIME")
+    holder = puppet(stack, plant, env=suspender.environment)
+    await_line(holder.lines)
+    holder.read.send_signal(signal.SIGSTOP)
+    stack.callback(holder.read.send_signal, signal.SIGCONT)
+    os.waitid(os.P_PID, holder.read.pid, os.WSTOPPED | os.WNOWAIT)
+    suspender.set_back(1000)
+    assert (holder.read.wait(PATIENCE_S), holder.lines.read()) == (-signal.SIGKILL, b"")
+
+
 def test_the_receiver_counts_its_own_suspend_in_a_heartbeats_age(
     plant: PlainMesh, stack: ExitStack, folder: Path
 ) -> None:
@@ -374,6 +413,30 @@ def test_a_program_may_ask_on_the_terminal_which_then_goes_back(plant: PlainMesh
             while more := terminal.read(1 << 10):
                 said += more
     assert shell.wait(PATIENCE_S) == 0 and b"first yes" in said and b"second no" in said
+
+
+def test_ctrl_z_at_such_a_question_stops_the_whole_job(plant: PlainMesh, stack: ExitStack) -> None:
+    send(plant, 1)
+    program = 'read -r _ < /dev/tty; echo asking >&2; read -r word < /dev/tty; echo "first $word" >&2; cut -f1'
+    script = '"$@"; echo stopped; read -r word; echo "second $word"; fg > /dev/null'
+    words = [
+        "setsid",
+        "--ctty",
+        "bash",
+        "-mc",
+        script,
+        "bash",
+        *command(plant, "--marks", "--exec", "sh", "-c", program),
+    ]
+    near, far = pty.openpty()
+    terminal = stack.enter_context(os.fdopen(near, "r+b", buffering=0))
+    shell = start(stack, words, stdin=far, stdout=far, stderr=far)
+    os.close(far)
+    for keys, answer in [(b"\n", b"asking"), (b"\x1a", b"stopped"), (b"no\n", b"second no"), (b"yes\n", b"first yes")]:
+        time.sleep(0.5)
+        terminal.write(keys)
+        assert any(line.strip().endswith(answer) for line in terminal)
+    assert shell.wait(PATIENCE_S) == 0
 
 
 def test_a_refused_read_says_so_even_if_its_program_has_failed_too(plant: PlainMesh) -> None:

@@ -17,6 +17,7 @@ The warden sees why it has stopped, lends it the terminal if the read has that, 
 ## Test
 
 `test_a_program_may_ask_on_the_terminal_which_then_goes_back` in `tests/test_leases.py`. It failed without the fix.
+A first version woke the program at once after Ctrl-Z, and that took the shell's input. `test_ctrl_z_at_such_a_question_stops_the_whole_job` plays that.
 
 ## Cost
 

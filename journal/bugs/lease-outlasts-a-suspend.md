@@ -16,7 +16,7 @@ A Python gateway whose clock stood still for 6 s, as in a suspend, woke and got 
 
 ## Test
 
-`test_a_lease_runs_out_in_a_suspend`, `test_and_so_does_the_time_limit`, `test_the_receiver_counts_its_own_suspend...` in `tests/test_leases.py`. They failed without the fix. They play the suspend with a preloaded clock. A real one was not tried.
+`test_a_lease_runs_out_in_a_suspend`, `test_and_so_does_the_time_limit`, `test_and_a_heartbeat_that_waits_for_its_program`, `test_a_wall_clock_that_is_set_back...`, `test_the_receiver_counts_its_own_suspend...` in `tests/test_leases.py`. They failed without the fix. They play the suspend with a preloaded clock. A real one was not tried.
 
 ## Cost
 
