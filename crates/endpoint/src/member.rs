@@ -152,6 +152,7 @@ impl<R: Role> Parts<R> {
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
+                Ok(Gossip::Access(member, digest)) => self.watch.note_access(member, digest),
                 Ok(Gossip::Question(nonce, it)) => drop(tasks.spawn(self.watch.clone().answer(from, nonce, it))),
                 Ok(Gossip::Answer(nonce, answer)) => self.watch.handle_answer(nonce, answer),
                 Ok(Gossip::Trust(its)) => {
@@ -171,7 +172,7 @@ impl<R: Role> Parts<R> {
         let mut own = self.driver.inspect(|role, _| role.leadership().subscribe());
         loop {
             let leads_site = *site.borrow_and_update();
-            self.driver.drive(|role, _| role.leadership().is_aside = !leads_site);
+            self.driver.drive(|role, _| role.leadership().set_aside(!leads_site));
             if leads_site && own.borrow_and_update().term.is_none() {
                 self.claim();
                 sleep(CLAIM_GAP).await;
@@ -234,8 +235,13 @@ impl<R: Role> Parts<R> {
             let ability = if is_of_main { self.hosted.ability() } else { 0 };
             self.watch.set_way(lines.clone(), crawl.rate(), ability);
             let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());
-            self.driver.inspect(|role, _| role.leadership().seated.set_fitness(fitness));
+            let are_readers_disputed = self.watch.are_readers_disputed();
+            self.driver.inspect(|role, _| {
+                role.leadership().seated.set_fitness(fitness);
+                role.leadership().seated.set_readers_disputed(are_readers_disputed);
+            });
             self.watch.note_profile(self.node, profile.clone());
+            self.watch.tell_access(&profile);
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
             let Some((routes, silence)) = lead else {
                 comparison = Comparison::default();

@@ -62,7 +62,7 @@ impl Receiver {
             self.is_left |= standing.is_anchored && standing.generation > self.anchoring.lineage.anchor;
             return;
         };
-        (self.is_left, self.is_out_of_step) = (false, false);
+        (self.is_left, self.is_out_of_step, self.heard_at) = (false, false, now);
         self.outbox.handle_probed(standing.probed);
         session_state.asked = standing.echo.senders;
         standing.inquiry.into_iter().for_each(|inquiry| self.backfiller.handle_inquiry(inquiry));
@@ -372,7 +372,9 @@ impl Receiver {
             echo: Echo { senders: session_state.asked, receivers: self.readers.asked },
             confirmed: self.backfiller.confirmed,
             limits: self.backfiller.receivers_limits,
-            holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting || self.is_disk_dead,
+            holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting
+                || !self.can_be_read()
+                || self.are_readers_disputed,
             remark: self
                 .backfiller
                 .stop()
