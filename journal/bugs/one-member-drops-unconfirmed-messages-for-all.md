@@ -6,8 +6,10 @@
 
 **Cause.** The leader's limits raise every member's low watermark.
 
-**Fix.** The members' profiles carry that setting with their `readers`. A leader holds all pruning until a majority has been heard, and while any that is heard differs.
+**Fix.** The members tell each other that setting. A leader holds all pruning until a majority has been heard, and while any that is heard differs.
 
 **Test.** `a_leader_drops_nothing_unconfirmed_that_the_other_members_would_keep` in `several_streams/groups.rs`.
 
-**Cost.** A change of either setting takes effect once the last running member has it, and the disks fill meanwhile. That includes an upgrade from 0.6.0 under `drop_unconfirmed`.
+**Cost.** A change of either setting takes effect once the last running member has it, and the disks fill meanwhile.
+
+The first fix sent the setting as a made-up reader's name. An independent test of it found that a rolling upgrade then stopped at its first machine, since 0.6.0 compares the names. It is now a message of its own, and a member that does not send it is taken to agree.

@@ -152,6 +152,7 @@ impl<R: Role> Parts<R> {
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
+                Ok(Gossip::DropsUnconfirmed(member, drops)) => self.watch.note_drops_unconfirmed(member, drops),
                 Ok(Gossip::Access(member, digest)) => self.watch.note_access(member, digest),
                 Ok(Gossip::Question(nonce, it)) => drop(tasks.spawn(self.watch.clone().answer(from, nonce, it))),
                 Ok(Gossip::Answer(nonce, answer)) => self.watch.handle_answer(nonce, answer),
@@ -235,13 +236,13 @@ impl<R: Role> Parts<R> {
             let ability = if is_of_main { self.hosted.ability() } else { 0 };
             self.watch.set_way(lines.clone(), crawl.rate(), ability);
             let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());
-            let are_readers_disputed = self.watch.are_readers_disputed();
+            let are_readers_disputed = self.watch.are_readers_disputed(&profile);
             self.driver.inspect(|role, _| {
                 role.leadership().seated.set_fitness(fitness);
                 role.leadership().seated.set_readers_disputed(are_readers_disputed);
             });
             self.watch.note_profile(self.node, profile.clone());
-            self.watch.tell_access(&profile);
+            self.watch.tell_ahead(&profile);
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
             let Some((routes, silence)) = lead else {
                 comparison = Comparison::default();

@@ -47,6 +47,8 @@ pub enum Gossip {
     Informed(Trust),
     /// From the member that leads the site, to another that leads one of its further streams.
     Claim,
+    /// It goes ahead of each profile. See [`Profile::drops_unconfirmed`].
+    DropsUnconfirmed(NodeId, bool),
     /// It goes ahead of each profile of `main`. See [`Profile::access`].
     Access(NodeId, String),
 }
@@ -68,7 +70,7 @@ pub enum Answer {
 /// What a member says of itself.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Profile {
-    /// The named readers in its config, and whether it drops what they have not confirmed.
+    /// The named readers in its config.
     pub readers: BTreeSet<String>,
     /// Those that its config or its folders know of, beside `main`, whose profile alone has this and the next.
     pub streams: BTreeSet<String>,
@@ -90,6 +92,17 @@ pub struct Profile {
     /// that had it.
     #[borsh(skip)]
     pub access: Option<String>,
+    /// Whether it prunes what those readers have not confirmed. It is told apart too, and 0.6.0 does not say.
+    #[borsh(skip)]
+    pub drops_unconfirmed: Option<bool>,
+}
+
+impl Profile {
+    /// Whether the two members would wait for different readers before they prune. One that has not said is taken to agree.
+    pub fn has_other_readers_than(&self, other: &Profile) -> bool {
+        let drops = self.drops_unconfirmed.zip(other.drops_unconfirmed);
+        self.readers != other.readers || !self.readers.is_empty() && drops.is_some_and(|(own, its)| own != its)
+    }
 }
 
 impl Peers {
@@ -154,5 +167,19 @@ impl Peers {
 
     fn transport(&self) -> Option<RwLockReadGuard<'_, Transport>> {
         Some(self.transport.get()?.read().expect("nothing panics under this lock"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Or a rolling upgrade would stop at its first machine.
+    #[test]
+    fn a_member_that_does_not_say_whether_it_drops_unconfirmed_messages_agrees_with_either() {
+        let with = |drops| Profile { readers: ["scada".into()].into(), drops_unconfirmed: drops, ..Profile::default() };
+        assert_eq!(encode(&with(Some(true))), encode(&with(None)));
+        let differs = [None, Some(true), Some(false)].map(|its| with(Some(true)).has_other_readers_than(&with(its)));
+        assert_eq!(differs, [false, false, true]);
     }
 }

@@ -85,7 +85,7 @@ impl Group {
                 missing_messages: profile.and_then(|profile| Some(profile.missing_messages?.saturating_sub(lost))),
                 hears_mesh: profile.map(|profile| !profile.lines.is_empty()),
                 silent_s: it.silent_for.map(|span| span.as_secs_f64()),
-                has_other_readers: has_readers && pair.is_some_and(|(its, own)| its.readers != own.readers),
+                has_other_readers: has_readers && pair.is_some_and(|(its, own)| its.has_other_readers_than(own)),
                 has_other_streams: pair.is_some_and(|(its, own)| its.streams != own.streams),
                 has_other_access: pair
                     .and_then(|(its, own)| its.access.as_ref().zip(own.access.as_ref()))

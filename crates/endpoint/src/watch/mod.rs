@@ -89,6 +89,7 @@ pub struct Watch<R> {
     /// Its name, unless it is `main`.
     further_stream: Option<String>,
     readers: BTreeSet<String>,
+    drops_unconfirmed: bool,
     census: tokio::sync::Mutex<Census>,
     /// The leading sender's.
     checkup: tokio::sync::Mutex<Option<Checkup>>,
@@ -171,7 +172,8 @@ impl<R: Role> Watch<R> {
         let noted = papers.clone();
         Ok(Arc::new(Watch {
             shown_stop: ShownStop::open(config)?,
-            readers: profiles::readers_of(&endpoint.stream),
+            readers: endpoint.stream.readers.iter().cloned().collect(),
+            drops_unconfirmed: endpoint.stream.drop_unconfirmed,
             kafka: endpoint.kafka.clone(),
             reader_lag_s_max: endpoint.stream.reader_lag_seconds,
             kafka_crowding,

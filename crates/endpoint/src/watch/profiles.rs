@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use scree_base::{Incarnation, NodeId};
 use scree_group::{Fitness, Seat};
 use scree_mesh::Line;
-use scree_stream::{Endpoint, Settings};
+use scree_stream::Endpoint;
 
 use super::findings::{PROBE_S_MAX, READ_S_MAX};
 use super::roll_call::Roll;
@@ -19,17 +19,12 @@ const PROFILE_AGE_MAX: Duration = Duration::from_secs(3);
 /// A member is behind if it lacks what was committed at the first of so many samples, which is three seconds ago.
 const COMMITTED_SAMPLES: usize = 4;
 
-/// For [`Profile::readers`]. No reader's name begins with a space.
-pub fn readers_of(settings: &Settings) -> BTreeSet<String> {
-    let dropping = (settings.drop_unconfirmed && !settings.readers.is_empty()).then(|| " drop_unconfirmed".to_owned());
-    settings.readers.iter().cloned().chain(dropping).collect()
-}
-
 #[derive(Default)]
 pub struct Profiles {
     latest: BTreeMap<NodeId, Heard>,
     /// See [`Profile::access`].
     access: BTreeMap<NodeId, String>,
+    drops_unconfirmed: BTreeMap<NodeId, bool>,
     way: (Vec<Line>, Option<f32>, u32),
     /// The group's position at the last few samples, oldest first.
     committed: VecDeque<u64>,
@@ -53,6 +48,7 @@ impl<R: Role> Watch<R> {
         let (lines, crawl_rate, ability) = self.samples().profiles.way.clone();
         Profile {
             readers: self.readers.clone(),
+            drops_unconfirmed: Some(self.drops_unconfirmed),
             streams: if self.is_of_main() { self.papers.known.names().clone() } else { BTreeSet::new() },
             ability,
             synced_through,
@@ -66,7 +62,8 @@ impl<R: Role> Watch<R> {
     }
 
     /// Call it before that profile is sent.
-    pub fn tell_access(&self, own: &Profile) {
+    pub fn tell_ahead(&self, own: &Profile) {
+        self.peers.iter().for_each(|it| it.gossip_to_all(&Gossip::DropsUnconfirmed(self.node, self.drops_unconfirmed)));
         if let Some((peers, digest)) = self.peers.as_ref().zip(own.access.clone()) {
             peers.gossip_to_all(&Gossip::Access(self.node, digest));
         }
@@ -78,10 +75,17 @@ impl<R: Role> Watch<R> {
         }
     }
 
+    pub fn note_drops_unconfirmed(&self, member: NodeId, drops: bool) {
+        if self.node.seats().any(|it| it == member) {
+            self.samples().profiles.drops_unconfirmed.insert(member, drops);
+        }
+    }
+
     /// Adds what the member has told ahead of it.
     pub(super) fn complete(&self, member: NodeId, profile: Profile) -> Profile {
-        let told = self.samples().profiles.access.get(&member).cloned();
-        Profile { access: told.or(profile.access), ..profile }
+        let told = &self.samples().profiles;
+        let drops_unconfirmed = told.drops_unconfirmed.get(&member).copied().or(profile.drops_unconfirmed);
+        Profile { access: told.access.get(&member).cloned().or(profile.access), drops_unconfirmed, ..profile }
     }
 
     pub fn set_way(&self, lines: Vec<Line>, crawl_rate: Option<f32>, ability: u32) {
@@ -113,9 +117,9 @@ impl<R: Role> Watch<R> {
     }
 
     /// Unless a majority has been heard, and all that were have this member's `readers` and `drop_unconfirmed`.
-    pub fn are_readers_disputed(&self) -> bool {
+    pub fn are_readers_disputed(&self, own: &Profile) -> bool {
         let others = Vec::from_iter(self.profiles_of_others());
-        others.len() < self.incarnations().len() / 2 || others.iter().any(|(_, it)| it.readers != self.readers)
+        others.len() < self.incarnations().len() / 2 || others.iter().any(|(_, it)| it.has_other_readers_than(own))
     }
 
     /// What an earlier incarnation has said was of a disk that may be gone.

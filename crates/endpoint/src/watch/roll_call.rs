@@ -78,7 +78,7 @@ impl<R: Role> Watch<R> {
                 profile
                     .ok()
                     .flatten()
-                    .inspect(|it| self.tell_access(it))
+                    .inspect(|it| self.tell_ahead(it))
                     .map(|profile| Answer::Profile(self.node, profile))
             }
             Question::Verdict if self.leads() => {

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use tonic::Code;
 
 use super::isolation::give_own_volumes;
+use super::opening::exchange;
 use super::{STREAMS, accept, declare, leave_out, message, read, submit};
 use crate::access::client;
 use crate::groups::{End, RECEIVERS, SENDERS, guard_members};
@@ -178,19 +179,25 @@ fn a_leader_drops_nothing_unconfirmed_that_the_other_members_would_keep() {
 fn a_stream_without_a_majority_does_not_keep_the_lead_with_a_member_that_lacks_another() {
     let mut mesh = running();
     let [leader, next, last] = mesh.await_whole(SENDERS);
-    for (member, name) in [(next, "results"), (last, "results"), (leader, "history")] {
+    let spoil = |mesh: &Mesh, member: &str, name: &str| {
+        let folder = format!("{member}/data/stream-{name}");
+        let file = format!("{member}/away");
+        fs::write(mesh.path(&file), "no folder").unwrap();
+        exchange(mesh, &folder, &file);
+    };
+    for member in [next, last] {
         mesh.kill(member);
-        let folder = mesh.path(member).join(format!("data/stream-{name}"));
-        fs::remove_dir_all(&folder).and_then(|()| fs::write(&folder, "no folder")).unwrap();
+        spoil(&mesh, member, "results");
         mesh.start(member);
-        // A group whose members all restart at once would wait for the one that cannot open it.
-        for whole in ["main", "history"].into_iter().filter(|&it| it != name) {
+        for whole in ["main", "history"] {
             let status = format!("status --stream {whole} {}", mesh.at(&SENDERS));
             wait_until("it is whole", || mesh.run(&status, "").status.success());
         }
     }
     let handover = format!("group handover --to {leader} {}", mesh.at(&SENDERS));
     wait_until("it leads", || mesh.run(&handover, "").status.success());
+    spoil(&mesh, leader, "history");
+    wait_until("it makes way", || [next, last].iter().any(|&it| mesh.status(leader)["group"]["leader"] == it));
     save(&mesh, "history", "sender", 2);
 }
 

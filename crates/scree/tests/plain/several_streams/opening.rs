@@ -8,7 +8,7 @@ use scree_node::folder;
 
 use super::isolation::give_own_volumes;
 use super::{STREAMS, read, running, save};
-use crate::mesh::{Mesh, wait_until};
+use crate::mesh::{Mesh, Process, wait_until};
 
 /// In one step, since an empty folder would be made in between.
 pub fn exchange(mesh: &Mesh, one: &str, other: &str) {
@@ -57,7 +57,7 @@ fn a_later_charters_note_in_any_streams_folder_keeps_the_whole_machine_from_serv
     let folder = "sender/data/stream-history";
     let note = folder::list(&mesh.path(folder)).unwrap().into_iter().find(|it| it.starts_with("charter-")).unwrap();
     fs::write(mesh.path(folder).join(format!("{note}0")), "").unwrap();
-    mesh.fail("sender --config sender/config.toml", "", "does not go back to charter");
+    Process::start(&mesh, "sender --config sender/config.toml").fail("does not go back to charter");
 
     fs::write(mesh.path("dead"), "no folder").unwrap();
     exchange(&mesh, "dead", folder);
