@@ -489,8 +489,12 @@ fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outc
 
 /// A named reader has let the disk of that end fill.
 fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
+    seeded_world_with_a_full_disk(1, end)
+}
+
+fn seeded_world_with_a_full_disk(seed: u64, end: usize) -> Result<World, Violation> {
     let mut world =
-        World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..without_parity() }, 3);
+        World::new(seed, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..without_parity() }, 3);
     world.followers.clear();
     world.run_until("two copies", |world| world.is_healthy())?;
     // Pruning is to free more than the five pages of an anchor's note, as on any real disk.
@@ -1010,12 +1014,15 @@ fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
 /// A Kafka group commits, and an exclusive reader gets its lease, only in a session.
 #[test]
 fn a_full_receiver_meets_a_sender_that_has_restarted() -> Outcome {
-    let world = &mut world_with_a_full_disk(1)?;
-    world.start_sender(0).unwrap();
-    let sessions = receiver(world).report().sessions;
-    world.run_until("a session", |world| receiver(world).report().sessions > sessions)?;
-    world.run_until("a lease", |world| receiver(world).may_appoint("reader"))?;
-    demand_a_cure(world)
+    // In some, the last batch fits and the entry that vouches for it does not.
+    (1..=30).try_for_each(|seed| {
+        let world = &mut seeded_world_with_a_full_disk(seed, 1)?;
+        world.start_sender(0).unwrap();
+        let sessions = receiver(world).report().sessions;
+        world.run_until("a session", |world| receiver(world).report().sessions > sessions)?;
+        world.run_until("a lease", |world| receiver(world).may_appoint("reader"))?;
+        demand_a_cure(world)
+    })
 }
 
 #[test]
