@@ -183,6 +183,39 @@ def test_and_through_a_final_refusal(plant: PlainMesh, stack: ExitStack, batch: 
     assert b"the next position is lost" in holder.read.stderr.read()
 
 
+@pytest.mark.parametrize(
+    ("work", "is_kept"),
+    [
+        ("exec 3<&0; sh -c 'kill -STOP $$' <&3 & sleep 1000", True),
+        ("sleep 1000 & kill -STOP $$", True),
+        ("strace -o /dev/null sh -c 'while :; do true < /dev/null; done'", True),
+        ("sh -c 'kill -STOP $$'", False),
+        ("true & kill -STOP $$", False),
+    ],
+)
+def test_a_command_makes_way_only_if_all_that_could_work_on_it_is_stopped(
+    plant: PlainMesh, stack: ExitStack, work: str, is_kept: bool
+) -> None:
+    send(plant, 1)
+    holder = gateway(stack, plant, f"read -r _; echo began >&2; {work}; :", "--follow")
+    stack.callback(holder.kill)
+    await_words(holder, "began")
+    if is_kept:
+        assert_kept(plant, 2 * WATCH_S)
+    else:
+        assert first_position(plant) == 1
+
+
+def test_a_stopped_program_with_nothing_in_hand_makes_way_though_its_helper_runs(
+    plant: PlainMesh, stack: ExitStack
+) -> None:
+    send(plant, 1)
+    holder = gateway(stack, plant, "sleep 1000 & kill -STOP $$", "--follow")
+    stack.callback(holder.kill)
+    await_words(holder, "the active reader")
+    assert first_position(plant) == 1
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_line_that_was_fenced_holds_up_no_later_turn(plant: PlainMesh, stack: ExitStack, restarts: bool) -> None:
     send(plant, 1)
@@ -294,6 +327,17 @@ def test_but_a_clean_exit_spares_them_and_a_failure_spares_the_reads_other_child
     send(plant, 1)
     helper = "(sleep 3; echo lives >&2) > /dev/null &"
     assert outlives("", f"{helper} cut -f1") and outlives(helper, "exit 1")
+
+
+@pytest.mark.parametrize("trap", ["", "trap 'exit 0' TERM;"])
+def test_so_does_the_stop_of_an_idle_read(plant: PlainMesh, stack: ExitStack, trap: str) -> None:
+    send(plant, 1)
+    daemon = "setsid --fork sh -c 'echo began >&2; sleep 5; echo lives >&2' > /dev/null"
+    holder = gateway(stack, plant, f"{trap} while read -r mark _; do {daemon}; echo $mark; done", "--follow")
+    await_words(holder, "began")
+    eventually(lambda: standing(plant).confirmed_through == 1)
+    holder.terminate()
+    assert "lives" in holder.stderr.read()
 
 
 def test_a_read_whose_guard_has_died_fails_and_leaves_no_line(plant: PlainMesh, stack: ExitStack) -> None:

@@ -1,6 +1,6 @@
 # Tests that changed when `--exclusive` began to need `--exec`
 
-The reason for all is [the ledger](../the-ledger.md). None had failed.
+The reason for all is [the ledger](../the-ledger.md). None had failed. A second reader found the others as strict.
 
 | Test | Change |
 |---|---|
@@ -12,7 +12,10 @@ The reason for all is [the ledger](../the-ledger.md). None had failed.
 | `test_and_fails_if_its_program_would_begin_only_after_the_exit` | Replaced by a test that every exclusive read without `--exec` is refused before it takes the lease. |
 | `test_and_from_one_that_is_frozen_behind_a_socket`, `test_a_read_ends_with_its_program_even_on_an_idle_stream` | They pace their pipe with `--max-age`. |
 | `test_an_opening_mark_passes_just_if_the_next_lease_began_after_it` | The next holder confirms its own `--after`, so the refused case leaves 1 confirmed and not 0. |
-| `gateways.rs` | Its gateway is a recorder under `--exec`. After a restart or a failover the test answers the line in hand, since further ones wait for that. So after the planned move the standby begins at 3, the first that is unconfirmed. |
+| `gateways.rs` | Its gateway is a recorder under `--exec`. After a restart or a failover the test answers the line in hand, since further ones wait for that. So after the planned move the standby begins at 3, the first that is unconfirmed. A second reader found that this no longer showed that the confirmation from before the move had come along, so the test now demands that of the status. |
 | `gateways::confirm_takes_no_bare_position_past_a_lease` | A mark without its token is now refused too. Only a standby's pipeline needed that to pass. |
 | `gateways::confirm_sends_only_the_last_of_the_lines_that_wait` | A refused mark now ends `scree confirm`, so the lines that must not be sent are such as would be refused. |
 | `versions::a_rollback_of_format_5...` | Its last read runs a program that answers. |
+
+Seven scripts of earlier bugs, and the storm's pipeline client, ran an exclusive read without `--exec`. [Their ports](../patches/scripts-under-exec.patch) pass, and a second reader found them as strict,
+except that `scree-confirm-drops-lines-after-a-handover.py` now checks the confirmations of `--exec`. `standby-pipeline-loses-its-confirm.py` is retired, since its trigger is refused.

@@ -336,6 +336,9 @@ fn a_gateway_goes_on_after_a_planned_move_of_the_receiver() {
     // Its program has printed no mark, so nothing but its place keeps the second line from coming again.
     let is_back = || mesh.status("receiver")["state"] == "running" && is_leased(&mesh);
     wait_until("the holder renews", is_back);
+    wait_until("the earlier confirmation has come along", || {
+        mesh.status("receiver")["readers"][0]["confirmed_through"] == 1
+    });
     holder.answer(&in_hand);
     holder.await_mark(&mesh, 3);
     assert_eq!(holder.lines().len(), 3);

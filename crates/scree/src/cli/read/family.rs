@@ -2,10 +2,8 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::fs::Mode;
 use rustix::process::{
     Pid, Signal, WaitOptions, getpid, kill_process, kill_process_group, set_child_subreaper, waitpid,
 };
@@ -49,12 +47,34 @@ impl Family {
         members.is_empty()
     }
 
-    /// Whether one that reads this pipe is stopped, by a signal or a debugger. Another user's is taken to read it.
-    pub fn is_stopped_at(&self, pipe: &Path) -> bool {
-        self.members().into_iter().any(|member| matches!(state_of(member), Some('T' | 't')) && reads(member, pipe))
+    /// Changes whenever one that is stopped now has run, as one does that a tracer stops at each system call.
+    pub fn activity_of_stopped(&self) -> Vec<String> {
+        let status = |member: Pid| fs::read(format!("/proc/{}/status", member.as_raw_pid())).unwrap_or_default();
+        let switches =
+            |status: Vec<u8>| String::from_utf8_lossy(&status).lines().filter(|it| it.contains("ctxt")).collect();
+        self.members()
+            .into_iter()
+            .filter(|&member| matches!(state_of(member), Some('T' | 't')))
+            .map(status)
+            .map(switches)
+            .collect()
     }
 }
 
+/// Whether it is stopped, by a signal or a debugger, or only waits for children that are. If `is_wholly`, nothing that it
+/// has started may run either.
+pub fn is_stopped(process: Pid, is_wholly: bool) -> bool {
+    let children = children_of(process);
+    let are_children_stopped = || children.iter().all(|&child| is_stopped(child, is_wholly));
+    let waits = || fs::read(format!("/proc/{}/wchan", process.as_raw_pid())).is_ok_and(|it| it == b"do_wait");
+    match state_of(process) {
+        Some('T' | 't') => !is_wholly || are_children_stopped(),
+        Some('Z') => is_wholly && has_one_thread(process),
+        _ => !children.is_empty() && has_one_thread(process) && waits() && are_children_stopped(),
+    }
+}
+
+/// Oldest first.
 pub fn children_of(parent: Pid) -> Vec<Pid> {
     let parse = |word: &str| Pid::from_raw(word.parse().ok()?);
     let entries = |path: &str| fs::read_dir(path).into_iter().flatten().flatten();
@@ -78,10 +98,6 @@ fn field_of(process: Pid, index: usize) -> Option<String> {
     String::from_utf8_lossy(&stat).rsplit_once(") ")?.1.split(' ').nth(index).map(str::to_owned)
 }
 
-fn reads(process: Pid, pipe: &Path) -> bool {
-    let Ok(descriptors) = fs::read_dir(format!("/proc/{}/fd", process.as_raw_pid())) else { return true };
-    descriptors
-        .flatten()
-        .filter(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|it| it == pipe))
-        .any(|descriptor| descriptor.metadata().is_ok_and(|link| Mode::from_raw_mode(link.mode()).contains(Mode::RUSR)))
+fn has_one_thread(process: Pid) -> bool {
+    field_of(process, 17).is_some_and(|threads| threads == "1")
 }

@@ -1,10 +1,7 @@
 //! The program of `--exec`, which reads lines and prints the mark of each that it has carried out.
 
 use std::convert::Infallible;
-use std::fs;
 use std::io::{self, PipeReader};
-use std::os::fd::AsRawFd;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::process::{Child, ChildStdout, Stdio};
 use std::time::Duration;
@@ -12,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::FutureExt;
 use futures_util::future::{FusedFuture, OptionFuture, maybe_done};
-use nix::sys::signal::{Signal, killpg};
-use rustix::process::{Pid, WaitId, WaitIdOptions, kill_process, waitid};
+use nix::sys::signal::{Signal, kill};
+use rustix::process::{Pid, WaitId, WaitIdOptions, getpid, kill_process, waitid};
 use rustix::stdio::dup2_stdout;
 use scree_api::v1::ReadRequest;
 use scree_api::{BootTime, Channel, LEASE, Reader};
@@ -24,7 +21,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 
-use super::family::{Family, children_of};
+use super::family::{Family, children_of, is_stopped};
 use super::ledger::Ledger;
 use super::shared::SharedLedger;
 use super::signals::{catch, end_by};
@@ -36,7 +33,7 @@ use crate::cli::say;
 /// Any mark is far shorter.
 const ANSWER_BYTES_MAX: u64 = 1 << 10;
 const LIMIT_CHECK_GAP: Duration = Duration::from_millis(20);
-const STOP_CHECK_GAP: Duration = Duration::from_millis(200);
+const STOP_CHECK_GAP: Duration = Duration::from_millis(100);
 /// For the marks that are in the pipe. Something that the program has started may keep that open for good.
 const LAST_ANSWER_WAIT_MAX: Duration = Duration::from_millis(100);
 /// A process that outlasts SIGKILL for so long is another user's, or hangs in the kernel.
@@ -53,8 +50,6 @@ pub struct Program {
 struct Supervisor {
     ledger: SharedLedger,
     family: Family,
-    /// What `/proc` calls the program's input.
-    pipe: PathBuf,
     has_time_limit: bool,
 }
 
@@ -68,11 +63,9 @@ impl Program {
 
     /// Any other child of this process must have been started before.
     pub fn start(options: &Read, channel: Channel, input: PipeReader, ledger: SharedLedger) -> Result<Program> {
-        let pipe = fs::read_link(format!("/proc/self/fd/{}", input.as_raw_fd())).context("cannot look into /proc")?;
         let supervisor = Supervisor {
             ledger: ledger.clone(),
             family: Family::found()?,
-            pipe,
             has_time_limit: options.time_limit.is_some(),
         };
         let warden = helper("ward").arg("--").args(&options.exec).stdin(input).stdout(Stdio::piped()).spawn();
@@ -85,8 +78,10 @@ impl Program {
         catch(move |signal| {
             report.send_replace(Some(signal));
             ending.end();
-            for group in children_of(parent).into_iter().map(|it| nix::unistd::Pid::from_raw(it.as_raw_pid())) {
-                killpg(group, signal).and_then(|()| killpg(group, Signal::SIGCONT)).ok();
+            // The warden passes it on, if it is still there.
+            if children_of(getpid()).contains(&parent) {
+                let warden = nix::unistd::Pid::from_raw(parent.as_raw_pid());
+                kill(warden, signal).and_then(|()| kill(warden, Signal::SIGCONT)).ok();
             }
         })?;
         let (reader, mut signalled) = (options.reader.clone(), signal.clone());
@@ -134,7 +129,7 @@ impl Supervisor {
     /// Ends only when nothing can be at work on a line any more, since that goes to a standby then.
     async fn run(&self, mut warden: Child, done: watch::Sender<Option<Place>>) -> Result<()> {
         let mut answering = pin!(self.take_marks(warden.stdout.take().expect("it is piped"), done).fuse());
-        let mut watching = pin!(self.watch_for_stops());
+        let mut watching = pin!(self.watch_for_stops(Pid::from_child(&warden)));
         let mut outcome = tokio::select! {
             never = &mut watching => match never {},
             Err(error) = &mut answering => Err(error),
@@ -145,7 +140,9 @@ impl Supervisor {
         if outcome.is_ok() && !answering.is_terminated() {
             outcome = timeout(LAST_ANSWER_WAIT_MAX, &mut answering).await.unwrap_or(Ok(()));
         }
-        if outcome.is_err() || self.ledger.ask(Ledger::may_be_working) {
+        // What the finished commands of a program have left running is theirs to keep.
+        let has_exited = warden.try_wait().is_ok_and(|status| status.is_some_and(|it| it.code().is_some()));
+        if !has_exited || self.ledger.ask(Ledger::may_be_working) {
             tokio::select! {
                 never = &mut watching => match never {},
                 () = self.kill(&mut warden) => {}
@@ -184,12 +181,20 @@ impl Supervisor {
         anyhow!("the program has not {} within `--time-limit`", deed.as_deref().unwrap_or("gone on"))
     }
 
-    async fn watch_for_stops(&self) -> Infallible {
-        let mut was_stopped = false;
+    /// A command in hand may be with any of the warden's descendants, so all must be stopped then, for two looks.
+    async fn watch_for_stops(&self, warden: Pid) -> Infallible {
+        let (mut was_stopped, mut last_look) = (false, None);
         loop {
             sleep(STOP_CHECK_GAP).await;
             let is_late = self.ledger.ask(|ledger| ledger.delay(BootTime::now()) > STOP_CHECK_GAP / 2);
-            let is_stopped = is_late && self.family.is_stopped_at(&self.pipe);
+            let (children, is_wholly) =
+                (is_late.then(|| children_of(warden)), self.ledger.ask(Ledger::has_line_in_hand));
+            let seems_stopped = children.is_some_and(|children| match is_wholly {
+                true => !children.is_empty() && children.iter().all(|&child| is_stopped(child, true)),
+                false => children.first().is_some_and(|&program| is_stopped(program, false)),
+            });
+            let look = seems_stopped.then(|| self.family.activity_of_stopped()).filter(|it| !it.is_empty());
+            let is_stopped = std::mem::replace(&mut last_look, look) == last_look && last_look.is_some();
             self.ledger.announce(|ledger| ledger.handle_look(is_stopped));
             if std::mem::replace(&mut was_stopped, is_stopped) != is_stopped {
                 say(match is_stopped {

@@ -9,11 +9,11 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signal::{SigSet, Signal, killpg};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
-use rustix::process::{Pid, WaitOptions, getppid, set_parent_process_death_signal, wait};
+use rustix::process::{Pid, WaitOptions, getppid, kill_process_group, set_parent_process_death_signal, wait};
 use rustix::stdio::{dup2_stdin, dup2_stdout};
 
 use super::family::Family;
@@ -27,7 +27,7 @@ pub const SWEEP_GAP: Duration = Duration::from_millis(10);
 /// As in a shell, the number of the signal that has ended the program is added to this.
 const SIGNALLED: i32 = 128;
 
-/// It passes its standard input and output on to the program, and exits with that one's code.
+/// It passes its standard input and output and the ending signals on to the program, and exits with that one's code.
 #[derive(clap::Args)]
 pub struct Ward {
     #[arg(value_parser = clap::value_parser!(i32).range(1..))]
@@ -52,9 +52,12 @@ impl Ward {
         let program = Command::new(&self.program[0]).args(&self.program[1..]).process_group(0).spawn();
         let program = Pid::from_child(&program.with_context(|| format!("cannot run {:?}", self.program[0]))?);
         let code = watch(read, program);
-        // If the read lives, it waits for those that cannot be killed.
+        if !matches!(code, Ok(Some(0))) {
+            kill_process_group(program, rustix::process::Signal::KILL).ok();
+        }
+        // After an exit the read sees to the others, since it knows whether a line is in hand.
         let began_at = Instant::now();
-        while !matches!(code, Ok(Some(0))) && !family.sweep(None) && began_at.elapsed() < LINGER_MAX {
+        while !matches!(code, Ok(Some(_))) && !family.sweep(None) && began_at.elapsed() < LINGER_MAX {
             sleep(SWEEP_GAP);
         }
         Ok(code?.and_then(|code| u8::try_from(code).ok()).map_or(ExitCode::FAILURE, ExitCode::from))
@@ -64,8 +67,8 @@ impl Ward {
 /// Gives the program's code, or nothing if the read has died.
 fn watch(read: Option<Pid>, program: Pid) -> Result<Option<i32>> {
     // No sooner, since the program would inherit that.
-    let news = SigSet::from_iter([Signal::SIGCHLD, Signal::SIGCONT]);
-    SigSet::from_iter(ENDING.into_iter().chain(&news).chain([Signal::SIGTTOU])).thread_block()?;
+    let news = SigSet::from_iter(ENDING.into_iter().chain([Signal::SIGCHLD, Signal::SIGCONT]));
+    SigSet::from_iter(news.iter().chain([Signal::SIGTTOU])).thread_block()?;
     let news = SignalFd::with_flags(&news, SfdFlags::SFD_NONBLOCK)?;
     let nothing = File::options().read(true).write(true).open("/dev/null")?;
     dup2_stdin(&nothing).and_then(|()| dup2_stdout(&nothing))?;
@@ -85,7 +88,11 @@ fn watch(read: Option<Pid>, program: Pid) -> Result<Option<i32>> {
             (Ok(None), _) => {
                 terminal.iter_mut().for_each(Terminal::lend_if_asked);
                 poll(&mut [PollFd::new(&news, PollFlags::IN)], Some(&LOOK_GAP.try_into()?)).ok();
-                news.read_signal()?;
+                let signal = news.read_signal()?.and_then(|it| Signal::try_from(it.ssi_signo as i32).ok());
+                if let Some(signal) = signal.filter(|it| ENDING.contains(it)) {
+                    let group = nix::unistd::Pid::from_raw(program.as_raw_pid());
+                    killpg(group, signal).and_then(|()| killpg(group, Signal::SIGCONT)).ok();
+                }
             }
             (Err(error), _) => return Err(error).context("cannot wait for the program"),
         }

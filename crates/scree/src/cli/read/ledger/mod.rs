@@ -271,6 +271,11 @@ impl Ledger {
         self.marks.get(self.closed).map(String::as_str)
     }
 
+    /// Whether the program has taken an open line.
+    pub fn has_line_in_hand(&self) -> bool {
+        self.open() > self.offers.iter().filter(|offer| !offer.is_heartbeat()).count()
+    }
+
     /// Whether the program may be at work on a line, even one that is closed.
     pub fn may_be_working(&self) -> bool {
         !self.marks.is_empty()
