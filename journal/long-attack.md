@@ -56,6 +56,25 @@ The last column is of a siege after a day, in which six of the ends' eight hones
 They lost 33 to 42 packets in all, whatever the rule. So this does not show that the last rule is better. I kept it because a gang cannot hide a steady dropper from it by making many suspects.
 Where there is another path, a dropper of 1 in 2,000 carries 0 to 1.3% of the stream after a day (`aged.rs`).
 
+## On real processes
+
+`bench/soak field`, in turn with 2c3666fd, on 32 quiet cores and without link-time optimisation. The status was read each second. No run broke a promise.
+
+| Seed | Seconds | Median / p99 before | After | Seconds with a status of 0, before | After |
+|---|---|---|---|---|---|
+| 86101 | 300 | 74 / 281 | 63 / 111 | 7 of 296 | 296 of 296 |
+| 86102 | 300 | 79 / 321 | 66 / 126 | 2 of 296 | 294 of 296 |
+| 86103 | 300 before, 820 after | 77 / 229 | 67 / 127 | 5 of 296 | 812 of 815 |
+
+The five other seconds showed `one_copy`, as two did before. Eight disjoint paths were counted throughout. In the fifth minute the usual 10 s had a p99 of 218-261 before, and 90-96 after. From then on it stayed
+between 88 and 109. The 300 s took 4,914 and 5,043 s of CPU, against 5,251 and 5,422. **The target of 110 ms is missed,** and 30 minutes were not played. The study's patches had 58 / 118 over 14 minutes,
+on another seed and machine, so keeping fresh convictions dear may cost some milliseconds, as it does in the simulator.
+
+**Memory had not levelled off after 14 minutes.** All nodes together gained 580 MiB in the second minute, 130 in the fifth, and about 60 in each of the last four. The sender went from 143 to 181 MiB, and the largest relay from 21 to 24.
+I looked for a leak in a mesh of 30 relays, where each is busy far more often, and found none. A relay's live heap was 3.0, 3.7 and 3.6 MiB after two, four and six minutes. What two of them had gained was
+mostly remembered packets and kept reports, whose tables have bounds. So my reading is that those tables fill slowly where each relay is seldom used, and that the allocator keeps each one's peak.
+Calling `malloc_trim` freed about 1 MiB a relay each time, and the relays were as large as the others again two minutes later, so I left it out. Only hours at full size can show the bound.
+
 ## Two fault tests that failed on the way
 
 - **Fading a link's smoothed round trip** also shortened its deadlines, and the router then did not get crowded machines back from a fallback mode. That test passed without the fading. Now only the
@@ -70,6 +89,7 @@ Where there is another path, a dropper of 1 in 2,000 carries 0 to 1.3% of the st
 
 ## What is left
 
+- The p99 and the memory, as above. Under `nursery+ghost` the p99 is still some hundreds of milliseconds, as it is with no exclusions at all.
 - In the first minutes each framing starts a term, and so still costs an honest relay the full price for 30 s, as it did before.
 - During its term, a relay that denies its intake is avoided as a suspect, at a sixth of a conviction's price. Nothing tells its evidence from a forgery.
 - A group's members keep every case's id in memory, which is some 600 more each day under this attack.
