@@ -52,7 +52,7 @@ rewrite one there, but not at will. The figures from 393 to 753 are too close fo
 | Shared, and in full for 7.5 s after a drop | 46 / 55 | 0.55 to 0.7 |
 | **Shared, and in full for 7.5 s for each drop so far** | 47 / 57 | 0.64 |
 
-The last column is of a siege after a day, in which six of the ends' eight honest neighbours drop 1 packet in 2,000, so the stream cannot do without them. Before any ageing it was 0.49.
+The last column is of a siege after a day, in which three quarters of the ends' spared neighbours drop 1 packet in 2,000, so the stream cannot do without them. Before any ageing it was 0.49.
 They lost 33 to 42 packets in all, whatever the rule. So this does not show that the last rule is better. I kept it because a gang cannot hide a steady dropper from it by making many suspects.
 Where there is another path, a dropper of 1 in 2,000 carries 0 to 1.3% of the stream after a day (`aged.rs`).
 
