@@ -14,7 +14,7 @@ use scree_stream::{ConfirmError, Place, Revision, Revisions};
 use tokio::io::DuplexStream;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::access::{Access, Client, GuardedListener, Guests, Handles, Holder, Quota, Right, Rights, Threads};
+use super::access::{Access, Client, GuardedListener, Guests, Handles, Holder, Lease, Quota, Right, Rights, Threads};
 use super::driver::{Driver, Role};
 use super::service::{self, Budget};
 use crate::receiving::readers;
@@ -60,6 +60,8 @@ struct Visitor {
     holder: Holder,
     /// The front end's share of the `budget`. What it holds is paid for out of both.
     memory: Quota,
+    /// Unless it is `main`.
+    stream: Option<Holder>,
     budget: Arc<Budget>,
     crowding: Crowding,
     api: mpsc::Sender<Client>,
@@ -151,6 +153,7 @@ async fn serve(
             rights,
             holder,
             memory: memory.clone(),
+            stream: (!stream.is_empty()).then(|| Holder::Entitled(stream.as_str().into())),
             budget: budget.clone(),
             crowding: crowding.clone(),
             api: api.clone(),
@@ -221,6 +224,15 @@ impl<R: Role> Host for Endpoint<R> {
     }
 }
 
+impl Visitor {
+    /// Of what the further streams share, so that together they leave room for `main`.
+    fn share(&self, bytes: usize, spare_bytes: usize) -> Option<Option<Lease>> {
+        let Some(stream) = &self.stream else { return Some(None) };
+        let mut share = self.budget.further_kafka.empty_lease(stream);
+        share.resize_leaving(bytes, spare_bytes).map(|()| Some(share))
+    }
+}
+
 impl Caller for Visitor {
     fn note_refusal(&self) {
         *self.crowding.lock().expect("nothing panics under this lock") = Some(Instant::now());
@@ -246,18 +258,52 @@ impl Caller for Visitor {
     }
 
     fn reserve(&self, bytes: usize) -> Option<Room> {
-        Some(Box::new((self.memory.take(&self.holder, bytes)?, self.budget.for_kafka_request(&self.holder, bytes)?)))
+        Some(Box::new((
+            self.memory.take(&self.holder, bytes)?.with(self.share(bytes, 0)?),
+            self.budget.for_kafka_request(&self.holder, bytes)?,
+        )))
     }
 
     fn admit(&self, bytes: usize) -> Option<Room> {
         // A stranger's whole share is less than that.
         let spare_bytes = if matches!(self.holder, Holder::Stranger(_)) { 0 } else { SPARE_BYTES };
         let mut lease = self.memory.empty_lease(&self.holder);
-        let pay = |()| self.budget.for_kafka(&self.holder, bytes, spare_bytes);
+        let pay =
+            |()| Some(self.budget.for_kafka(&self.holder, bytes, spare_bytes)?.with(self.share(bytes, spare_bytes)?));
         let Some(seat) = lease.resize_leaving(bytes, spare_bytes).and_then(pay) else {
             self.note_refusal();
             return None;
         };
         Some(Box::new((lease, seat)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::service::Allowance;
+
+    #[test]
+    fn the_backlogs_of_further_streams_leave_room_for_mains_clients() {
+        let budget = Arc::new(Budget::default());
+        let visitor = |stream: Option<&str>| Visitor {
+            from: ([127, 0, 0, 1], 1).into(),
+            rights: Rights::All,
+            holder: Holder::Anybody,
+            memory: Quota::new(MEMORY_BYTES_MAX),
+            stream: stream.map(|name| Holder::Entitled(name.into())),
+            budget: budget.clone(),
+            crowding: Crowding::default(),
+            api: mpsc::channel(1).0,
+        };
+        let fill = |name| {
+            let producers = visitor(Some(name));
+            Vec::from_iter(std::iter::from_fn(|| producers.reserve(1 << 20)))
+        };
+        let backlogs = ["history", "pictures", "logs"].map(fill);
+        assert_eq!(backlogs[0].len(), MEMORY_BYTES_MAX >> 20);
+        assert!(!backlogs[2].is_empty());
+        assert!(Allowance::new(budget.clone(), Holder::Anybody).connection(0).is_some());
+        assert!(visitor(None).admit(256 << 20).is_some());
     }
 }

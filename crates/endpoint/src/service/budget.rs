@@ -11,6 +11,8 @@ use crate::call_error::{CallError, Cause};
 const SEATS_BYTES: usize = 1312 << 20;
 /// Only for the requests of Kafka's clients, once a crowd has taken the seats. It holds one of the longest.
 const KAFKA_REQUESTS_BYTES: usize = 48 << 20;
+/// The most of the seats that Kafka's clients of all further streams may take together. One stream gets three quarters.
+const FURTHER_KAFKA_BYTES: usize = scree_kafka::MEMORY_BYTES_MAX / 3 * 4;
 /// A new connection must leave this much to those that are there, and the second to those of its own certificate.
 const SPARE_BYTES: usize = 128 << 20;
 const OWN_SPARE_BYTES: usize = 16 << 20;
@@ -55,6 +57,7 @@ pub struct Budget {
     streams_bulk: Quota,
     streams_submits: Quota,
     streams_reads: Quota,
+    pub further_kafka: Quota,
 }
 
 /// The budget, as one connection may draw on it. Each request has this among its extensions.
@@ -96,6 +99,7 @@ impl Default for Budget {
             streams_bulk,
             streams_submits,
             streams_reads,
+            further_kafka: Quota::new(FURTHER_KAFKA_BYTES),
         }
     }
 }
