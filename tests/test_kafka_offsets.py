@@ -258,7 +258,7 @@ def test_no_commit_is_acknowledged_whose_confirmation_is_refused(stack: ExitStac
     receiver = site.bare("receiver")
     assert receiver.commit("scada", 3) == 0
     assert "reset-reader" in run_scree("confirm", "--at", site.address("receiver", API), "--as", "scada", "99").stderr
-    assert receiver.commit("scada", 5) == KafkaError.GROUP_AUTHORIZATION_FAILED
+    assert [receiver.commit("scada", 5), receiver.committed("scada")] == [REFUSED[0], (0, 3)]
 
 
 def test_after_a_rollback_a_named_group_commits_only_what_was_read_since(stack: ExitStack, folder: Path) -> None:

@@ -409,6 +409,25 @@ def test_a_new_group_that_an_outage_holds_up_begins_where_it_first_called(site: 
     assert member.offset_at(LATEST) == (0, 10)
 
 
+def test_so_does_one_that_had_joined_before_the_receiver_restarted(site: Site) -> None:
+    """It calls again only once the backlog is in."""
+    site.kill("r0")
+    join(site)
+    site.kill("receiver")
+    site.start("receiver")
+    site.bare("receiver")
+    site.start("r0")
+    fill(site, 5)
+    member = site.bare("receiver")
+    assert [settled(member.committed, "scada"), member.offset_at(LATEST)] == [(0, -1), (0, 5)]
+
+
+def test_and_one_that_nothing_holds_up(site: Site) -> None:
+    member = join(site)
+    fill(site, 5)
+    assert [member.committed("scada"), member.offset_at(LATEST)] == [(0, -1), (0, 5)]
+
+
 def test_throwaway_groups_make_way_and_are_refused_if_they_return(site):
     def visit(names):
         member = site.bare("receiver")

@@ -272,3 +272,19 @@ def test_kafkas_latest_offset_is_that_of_the_first_question(stack: ExitStack, fo
     consumer.send(2, 1, (-1).to_bytes(4, signed=True) + partition(LATEST.to_bytes(8, signed=True)))
     site.start("r0")
     assert consumer.about_partition(0, ">h8xq")[:2] == (0, 3)
+
+
+def test_a_time_that_is_yet_to_come_is_like_now_in_an_outage_too(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder)
+    fill(site, 3)
+    site.kill("r0")
+    restart(site, "receiver")
+    with grpc.insecure_channel(site.addresses("receiver", API)) as channel:
+        call = channel.unary_unary(
+            "/scree.v1.Receiver/Locate", LocateRequest.SerializeToString, LocateResponse.FromString
+        )
+        later = {"start": LocateRequest.TIME, "unix_us": time.time_ns() // 1000 + 3600 * 10**6}
+        stamp = call(LocateRequest(**later, wants_only_stamp=True), wait_for_ready=True).stamp
+        accept(site, 10)
+        site.start("r0")
+        assert call(LocateRequest(**later, stamp=stamp), PATIENCE_S).from_position == 4

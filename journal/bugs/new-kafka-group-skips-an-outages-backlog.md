@@ -12,12 +12,14 @@ It is told of no offset only once the sender is heard, and asks for the latest o
 
 ## Fix
 
-The coordinator notes each group's first call. If 2 s have passed by the time that it is offered the ends, the later one is that of the first call. Its members' `client.id`s are told that end until one of them fetches, for up to 30 s.
+The coordinator notes each group's first call. When it is offered the ends, the later one is that of the first call. Its members' `client.id`s are told that end until one of them fetches, for up to 30 s.
+
+An independent test broke the first version twice. It applied only after 2 s, so a group skipped what came while it gathered. And a restart lost the note. A group that is stored with members and no start now counts as having called when the new leader began.
 
 ## Test
 
-`test_a_new_group_that_an_outage_holds_up_begins_where_it_first_called` in `tests/test_kafka_starts.py`.
+`test_a_new_group_that_an_outage_holds_up_begins_where_it_first_called` and the two after it, in `tests/test_kafka_starts.py`.
 
 ## Cost
 
-A neighbour with the same id and rights can be told that earlier end. The note is in memory, so a restart of the receiver during the wait loses it.
+A neighbour with the same id and rights can be told that earlier end. A new group takes one more round trip to the sender. A call that no receiver could store is forgotten in a restart.

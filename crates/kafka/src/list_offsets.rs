@@ -104,7 +104,12 @@ async fn search(api: Channel, timestamp: i64) -> Result<(i64, i64), Refusal> {
         LATEST => Start::Now,
         unix_ms => Start::Time(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms as u64)),
     };
-    let found = locate(api, start).await.map_err(|status| unreadable(status.message()))?;
+    let ask = async || locate(api.clone(), start).await.map_err(|status| unreadable(status.message()));
+    let mut found = ask().await?;
+    // That may be the end of before an outage, with the record in its backlog. No offset would send the client beyond.
+    if timestamp >= 0 && found.accepted_unix_us.is_none() {
+        found = ask().await?;
+    }
     let offset = found.from_position as i64 - 1;
     Ok(match (start, found.accepted_unix_us) {
         (Start::Time(_), Some(unix_us)) => (offset, (unix_us / 1000) as i64),

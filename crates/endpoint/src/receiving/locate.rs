@@ -20,7 +20,7 @@ const STEP_BYTES: usize = 256 << 10;
 /// At positions that have yet to be backfilled, without any change of the horizon.
 const HOLE_WAIT_MAX: Duration = Duration::from_secs(10);
 const UNKNOWN_END: &str = "the receiver was away or catching up when this reader began, and cannot tell which messages \
-    have come since; begin at a time or a position, or start the reader again to pass over all that is there";
+    have come since; begin at a past time or a position, or start the reader again to pass over all that is there";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Start {
@@ -121,17 +121,18 @@ pub async fn locate(service: &Service, rights: &Rights, request: Request) -> Res
     let found = match start {
         Start::Oldest => Some((horizon.first_kept(), None)),
         Start::Now => None,
-        Start::Time { unix_us } => search(&call, &horizon, horizons.clone(), unix_us, allow_behind)
-            .await?
-            .or(Some((horizon.through + 1, None))),
+        Start::Time { unix_us } => search(&call, &horizon, horizons.clone(), unix_us, allow_behind).await?,
     };
     let past = beginning.past(&call)?;
+    let is_past_time = matches!(start, Start::Time { unix_us } if unix_us <= beginning.unix_us);
     let (position, accepted_unix_us) = match found {
-        Some(found) => found,
-        None => match beginning.end(&call, &horizon).await? {
-            Some(end) => (end + 1, None),
-            // Whichever the end was, the name's confirmation holds the reader back.
-            None if confirmed.is_some_and(|it| it <= past.lowest_end()) => (horizon.through + 1, None),
+        Some(found) if start == Start::Oldest || found.0 <= past.lowest_end() + 1 => found,
+        _ => match beginning.end(&call, &horizon).await? {
+            Some(end) => found.filter(|&(position, _)| position <= end + 1).unwrap_or((end + 1, None)),
+            // Whichever the end was, all that has come since is of a later time, or the confirmation holds the reader back.
+            None if is_past_time || confirmed.is_some_and(|it| it <= past.lowest_end()) => {
+                found.unwrap_or((horizon.through + 1, None))
+            }
             None => return Err(Cause::Refused.with(UNKNOWN_END)),
         },
     };

@@ -170,7 +170,7 @@ impl Connection {
         Some(question)
     }
 
-    /// The latest offset for a member of a new group that an outage has held up.
+    /// The latest offset for a member of a new group that has yet to begin.
     pub fn end_at_arrival(&self, id: &str) -> Option<u64> {
         let client = Client { id, may_confirm: &|group| self.caller.may_confirm(group) };
         self.front_end.coordinator()?.with_arrivals(|it| it.end_for(client))
@@ -215,12 +215,16 @@ impl Connection {
             coordinator.note_asker(name);
         }
         // A group that only waits for the sender has not begun, and must not be refused for that later.
-        let held_up_for = || coordinator.with_arrivals(|it| it.handle_question(Instant::now(), name));
-        held_up_for();
+        coordinator.with_arrivals(|arrivals| {
+            if is_member || arrivals.lacks_clients(name) {
+                arrivals.handle_call(Instant::now(), name, client);
+            }
+        });
         let (mut commit, needs_offer) = self.look_up_once(name, None).await?;
         let mut first_end = None;
         if needs_offer {
-            first_end = OptionFuture::from(held_up_for().map(|age| self.end_before(name, age))).await.transpose()?;
+            let age = coordinator.with_arrivals(|it| it.age(Instant::now(), name));
+            first_end = OptionFuture::from(age.map(|age| self.end_before(name, age))).await.transpose()?;
         }
         if is_member || needs_offer {
             coordinator.with_arrivals(|it| it.handle_offer(name, first_end));
@@ -294,7 +298,7 @@ impl Connection {
     async fn join(&self, request: JoinGroupRequest, client: &str) -> Result<JoinGroupResponse, Refusal> {
         let name = request.group_id.clone();
         let coordinator = self.coordinator(&name)?;
-        coordinator.with_arrivals(|it| it.handle_join(Instant::now(), &name, client));
+        coordinator.with_arrivals(|it| it.handle_call(Instant::now(), &name, client));
         // A member holds on to its request, and to the one that brought its assignment.
         let room = match request.member_id.as_str() {
             "" => self
@@ -361,7 +365,11 @@ impl Connection {
             if claim.generation < 0 && state.may_be_set_since(name, self.opened_at) {
                 return Ok(false);
             }
+            let before = state.table.commits.get(name).cloned();
             let advanced = state.table.advance(name, Commit { offset, metadata }, state.extent);
+            if advanced.is_ok() && self.front_end.settings.readers.contains(name) {
+                state.fallbacks.entry(name.to_owned()).or_insert(before);
+            }
             advanced.map(|()| true).map_err(|reason| Refusal::new(ResponseError::OffsetOutOfRange, reason))
         };
         self.coordinator(name)?.revise(COMMIT_WAIT_MAX, commit).await
@@ -383,10 +391,27 @@ impl Connection {
         let Some((position, after)) = self.coordinator(name)?.visit(look_up).await?.0 else { return Ok(()) };
         let stream = self.front_end.settings.stream.clone();
         let request = ConfirmRequest { reader: name.to_owned(), position, after, stream, ..ConfirmRequest::default() };
-        ReceiverClient::new(self.api.clone()).confirm(request).await.map(drop).map_err(|status| match status.code() {
-            Code::Unavailable => ResponseError::NotCoordinator.into(),
-            _ => Refusal::new(ResponseError::GroupAuthorizationFailed, status.message()),
-        })
+        let coordinator = self.coordinator(name)?;
+        match ReceiverClient::new(self.api.clone()).confirm(request).await {
+            Ok(_) => {
+                let is_latest = |state: &State| state.table.commits.get(name).is_some_and(|it| it.offset <= position);
+                coordinator.watch(|state| is_latest(state).then(|| state.fallbacks.remove(name)));
+                Ok(())
+            }
+            Err(status) if status.code() == Code::Unavailable => Err(ResponseError::NotCoordinator.into()),
+            Err(status) => {
+                // Or a heartbeat would confirm it as soon as nothing is in the way, such as another reader's lease.
+                if coordinator.watch(|state| state.fallbacks.contains_key(name)) != Some(false) {
+                    coordinator
+                        .revise(SENDER_WAIT_MAX, |state| {
+                            state.take_back_commits(name);
+                            Ok(())
+                        })
+                        .await?;
+                }
+                Err(Refusal::new(ResponseError::GroupAuthorizationFailed, status.message()))
+            }
+        }
     }
 
     /// Gives the mark that a named group's confirmation needs after a rollback. Each fetch since then has begun before

@@ -87,6 +87,9 @@ pub(super) struct State {
     drops: u64,
     /// When an operator last set each group's offset.
     set_at: BTreeMap<String, Instant>,
+    opened_at: Instant,
+    /// For each named group whose commit awaits its confirmation, the last one that does not.
+    pub fallbacks: BTreeMap<String, Option<Commit>>,
     /// When another member was last seen to lead.
     followed_at: Option<Instant>,
     /// The disk is full, and the file's slack is being used up.
@@ -117,6 +120,8 @@ impl Coordinator {
             sent,
             drops,
             set_at,
+            opened_at: Instant::now(),
+            fallbacks: BTreeMap::new(),
             followed_at,
             is_cramped,
         };
@@ -438,7 +443,11 @@ impl State {
             (self.term, self.table) = (term.filter(|_| table.is_some()), table.unwrap_or_default());
             let rosters = self.table.rosters.clone().into_iter();
             self.groups = rosters.map(|(name, roster)| (name, Group::restore(Instant::now(), roster))).collect();
-            (self.unsent, self.questions, self.unread, self.has_adopted) = Default::default();
+            (self.unsent, self.questions, self.unread, self.has_adopted, self.fallbacks) = Default::default();
+            let Table { rosters, commits, starts, .. } = &self.table;
+            for group in rosters.keys().filter(|&it| !commits.contains_key(it) && starts.needs_offer(it)) {
+                self.arrivals.handle_inherited(Instant::now(), group, self.followed_at.unwrap_or(self.opened_at));
+            }
         }
     }
 
@@ -473,6 +482,15 @@ impl State {
         }
     }
 
+    /// Those of a named group that have not been confirmed.
+    pub fn take_back_commits(&mut self, group: &str) {
+        match self.fallbacks.remove(group) {
+            Some(Some(commit)) => self.table.set(group, commit),
+            Some(None) => _ = self.table.commits.remove(group),
+            None => {}
+        }
+    }
+
     /// See [`Table::follow_confirmation`].
     pub fn follow_confirmation(&mut self, group: &str, place: Option<Place>) -> Result<(), Refusal> {
         let place = place.filter(|_| self.has_adopted).ok_or(ResponseError::CoordinatorLoadInProgress)?;
@@ -503,6 +521,7 @@ impl State {
         }
         // No revision may be given out twice.
         (self.table, self.groups) = (Table { revision, ..Table::default() }, BTreeMap::new());
+        self.fallbacks.clear();
         self.drops += 1;
         self.replica.propose(encode(&self.table));
     }
@@ -545,6 +564,7 @@ impl State {
                 self.with_group(&group, |members, _| *members = Group::default());
                 tracing::warn!(group, offset, "an operator has set a consumer group's offset");
                 self.set_at.insert(group.clone(), Instant::now());
+                self.fallbacks.remove(&group);
                 self.table.set(&group, Commit::at(offset));
             }
             Order::Forget { group } => {
