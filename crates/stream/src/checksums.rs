@@ -32,6 +32,9 @@ struct Tail {
     since: u64,
     /// The last is that of `end`.
     checksums: VecDeque<u128>,
+    /// The seq before each later run, and the position at which that ends. Only what can expire needs them.
+    #[borsh(skip)]
+    runs: VecDeque<(u64, u64)>,
 }
 
 impl RecentChecksums {
@@ -64,24 +67,66 @@ impl RecentChecksums {
         let before = (end.seq + 1 - checksums.len() as u64, checksums[0]);
         if tail.checksums.pop_back().map(|last| (tail.end.seq, last)) != Some(before) {
             tail.checksums.clear();
+            tail.runs.clear();
             tail.since = end.position;
         }
         let new = &checksums[checksums.len().saturating_sub(CHECKSUMS_PER_NAME_MAX)..];
         tail.keep_last(CHECKSUMS_PER_NAME_MAX - new.len());
         tail.checksums.extend(new);
         (tail.end, tail.writer_epoch) = (end, writer_epoch);
+        tail.forget_runs();
         self.weight += tail.checksums.len();
+        self.keep_within(capacity);
+    }
+
+    /// Follows [`RecentChecksums::extend`] by so many messages. These can then outlast the name's earlier ones.
+    pub fn note_run(&mut self, producer: ProducerId, messages: u64) {
+        if let Some(tail) = self.names.get_mut(&producer) {
+            tail.runs.push_back((tail.end.seq - messages, tail.end.position));
+            tail.forget_runs();
+        }
+    }
+
+    /// Takes each name of `other` whose tip `is_true`, unless more is known of it here.
+    pub fn merge(&mut self, other: RecentChecksums, is_true: impl Fn(Tip) -> bool, capacity: usize) {
+        let worth = |tail: &Tail| (is_true(tail.tip()), tail.end.position, tail.checksums.len());
+        for (producer, tail) in other.names.into_iter().filter(|(_, tail)| is_true(tail.tip())) {
+            if self.names.get(&producer).is_none_or(|own| worth(own) < worth(&tail)) {
+                self.names.insert(producer, tail);
+            }
+        }
+        self.weigh();
+        self.keep_within(capacity);
+    }
+
+    /// The runs follow all else, since format 6 has none.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        scree_base::encode(&(self, Vec::from_iter(self.names.values().map(|tail| &tail.runs))))
+    }
+
+    pub fn from_bytes(mut bytes: &[u8]) -> Option<RecentChecksums> {
+        let mut recent = RecentChecksums::deserialize(&mut bytes).ok()?;
+        let runs: Vec<VecDeque<_>> = if bytes.is_empty() { Vec::new() } else { scree_base::decode(bytes).ok()? };
+        recent.names.values_mut().zip(runs).for_each(|(tail, runs)| tail.runs = runs);
+        Some(recent)
+    }
+
+    pub fn keep_within(&mut self, capacity: usize) {
         if self.weight > capacity || self.names.len() > capacity / SHARE_MIN {
             self.shrink_to(capacity / 4 * 3);
         }
     }
 
-    /// Forgets each name that may have a checksum from up to `position`. Says whether there was any.
+    /// Forgets each checksum that may be from up to `position`. Says whether there was any.
     pub fn forget_through(&mut self, position: u64) -> bool {
-        let forgotten = self.names.extract_if(.., |_, tail| tail.since <= position);
-        let weight: usize = forgotten.map(|(_, tail)| NAME_WEIGHT + tail.checksums.len()).sum();
-        self.weight -= weight;
-        weight > 0
+        let before = self.weight;
+        self.names.retain(|_, tail| tail.forget_through(position));
+        self.weigh();
+        self.weight < before
+    }
+
+    fn weigh(&mut self) {
+        self.weight = self.names.values().map(|tail| NAME_WEIGHT + tail.checksums.len()).sum();
     }
 
     fn shrink_to(&mut self, capacity: usize) {
@@ -96,6 +141,7 @@ impl RecentChecksums {
         self.weight = tails.len() * NAME_WEIGHT;
         for (sharers, tail) in (1..=tails.len()).rev().zip(tails) {
             tail.keep_last((capacity - self.weight) / sharers);
+            tail.forget_runs();
             tail.checksums.shrink_to(2 * tail.checksums.len());
             self.weight += tail.checksums.len();
         }
@@ -105,6 +151,25 @@ impl RecentChecksums {
 impl Tail {
     fn tip(&self) -> Tip {
         Tip { position: self.end.position, writer_epoch: self.writer_epoch }
+    }
+
+    /// Of the runs that its oldest checksum has reached, only where the last one ends still counts.
+    fn forget_runs(&mut self) {
+        let oldest = (self.end.seq + 1).saturating_sub(self.checksums.len() as u64);
+        while let Some((_, position)) = self.runs.pop_front_if(|(before, _)| *before <= oldest) {
+            self.since = position;
+        }
+    }
+
+    /// Says whether anything is left.
+    fn forget_through(&mut self, position: u64) -> bool {
+        if self.since > position {
+            return true;
+        }
+        let Some(&(before, _)) = self.runs.iter().find(|(_, end)| *end > position) else { return false };
+        self.keep_last(self.end.seq.saturating_sub(before) as usize + 1);
+        self.forget_runs();
+        true
     }
 
     fn keep_last(&mut self, count: usize) {
@@ -140,6 +205,22 @@ mod tests {
         let (recent, oldest) = (&mut RecentChecksums::default(), 9001 - CHECKSUMS_PER_NAME_MAX as u64);
         [1..=7000, 7001..=7001, 7002..=9000].into_iter().for_each(|seqs| write(recent, "p", seqs, 0, 1));
         assert!((0..9010).all(|seq| get(recent, "p", seq) == (oldest..=9000).contains(&seq).then_some(seq.into())));
+    }
+
+    #[test]
+    fn a_names_later_runs_outlast_its_earlier_ones_also_once_stored() {
+        let recent = &mut RecentChecksums::default();
+        for (seqs, position) in [(1..=2, 10), (3..=3, 20), (4..=6, 30)] {
+            write(recent, "p", seqs.clone(), 0, position);
+            recent.note_run(ProducerId::of("p"), seqs.count() as u64);
+        }
+        let mut of_format_6 = RecentChecksums::from_bytes(&scree_base::encode(&*recent)).unwrap();
+        assert!(get(&of_format_6, "p", 1).is_some() && of_format_6.forget_through(10));
+        let recent = &mut RecentChecksums::from_bytes(&recent.to_bytes()).unwrap();
+        for (position, oldest) in [(9, 0), (10, 2), (19, 2), (25, 3), (30, 7)] {
+            recent.forget_through(position);
+            assert!((0..=6).all(|seq| get(recent, "p", seq).is_some() == (seq >= oldest)), "{position}");
+        }
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub const TAKEN_CHECKSUMS_MAX: usize = 1 << 19;
 pub const PRUNED_CHECKSUMS_SHARE: u64 = 16;
 pub const PRUNED_CHECKSUMS_MIN: usize = 1 << 8;
 pub const PRUNED_CHECKSUMS_MAX: usize = 1 << 18;
+/// So many of them fit into one message to a peer, each with the place of its run.
+pub const PEER_CHECKSUMS_MAX: usize = scree_group::DIRECT_BYTES_MAX / 40;
 /// A sender's tending prunes no further file once it has read this much for their checksums, unless the disk is full.
 pub const PRUNED_BYTES_PER_TENDING: usize = 64 << 20;
 

@@ -157,6 +157,9 @@ impl Backfiller {
                 self.repeats.note_written(span);
             }
         }
+        if self.role == Role::Sender {
+            group.peers.ask_for_checksums(now, self.inventory.missed_through);
+        }
         group.peers.send(member);
     }
 
@@ -215,7 +218,11 @@ impl Backfiller {
                     "another member's batches from position {first} do not fit this log"
                 )));
             }
-            (PeerJob::Fetch { .. }, _) => unreachable!("a fetch yields nothing else"),
+            (PeerJob::GiveChecksums { seat, through }, Yield::Checksums(bytes)) => {
+                peers.give_checksums(seat, through, bytes)
+            }
+            (PeerJob::TakeChecksums, _) => {}
+            (PeerJob::Fetch { .. } | PeerJob::GiveChecksums { .. }, _) => unreachable!("they yield nothing else"),
         }
         Ok(())
     }

@@ -326,8 +326,11 @@ impl Backfiller {
         self.choose_pull(now);
         let owed =
             self.poll_comparison().or_else(|| self.schedule.is_backfills_turn(now).then(|| self.backfill(saved))?);
-        let chore =
+        let mut chore =
             owed.or_else(|| self.tend(now, saved)).or_else(|| self.backfill(saved)).or_else(|| self.prepare())?;
+        if let Chore::Fill { far_ages, .. } = &mut chore {
+            *far_ages = self.far_ages.clone().or_else(|| self.group.as_ref()?.peers.ages.clone());
+        }
         self.job = Some(saved.map_or(0, |saved| saved.mark.position));
         self.note_job_begun();
         Some(Job(Task::Chore(chore)))
@@ -572,6 +575,7 @@ impl Backfiller {
                 pull.and_then(Pull::note_written).into_iter().for_each(|span| self.repeats.note_written(span));
             }
             Yield::Checked(batches) => self.bypass.show(batches),
+            Yield::Checksums(_) => unreachable!("only a peer's chore yields them"),
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
             Yield::Forked { position } => self.note_fork(position),
             Yield::Replaced(replacement) => self.handle_replaced(replacement),

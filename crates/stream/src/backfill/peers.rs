@@ -39,6 +39,10 @@ pub enum PeerMessage {
     },
     /// From a sender's leader, ahead of the stock with that serial: all that the receiver lacks and was not given.
     Owed { serial: u64, spans: Vec<(u64, u64)> },
+    /// From a sender's member that has missed messages up to there, which the addressee has pruned.
+    AskChecksums { through: u64 },
+    /// The further blob has those of all that it has pruned.
+    Checksums { through: u64 },
 }
 
 /// What one member's folder has.
@@ -100,6 +104,18 @@ struct Peer {
     is_unfit: bool,
     want: Option<(u32, Span)>,
     has_had_ages: bool,
+    checksums: ChecksumTrade,
+}
+
+/// With one peer.
+#[derive(Default)]
+struct ChecksumTrade {
+    /// What it has asked for.
+    wanted_through: Option<u64>,
+    given_through: u64,
+    /// Until they are stored.
+    arrived: Option<Bytes>,
+    ask_at: Instant,
 }
 
 struct Asked {
@@ -125,6 +141,11 @@ pub enum PeerJob {
     },
     /// Of so many arrivals.
     Fill(usize),
+    GiveChecksums {
+        seat: Seat,
+        through: u64,
+    },
+    TakeChecksums,
 }
 
 impl Peers {
@@ -177,6 +198,10 @@ impl Peers {
                 {
                     self.owed = Some(spans(&owed));
                 }
+                Some(PeerMessage::AskChecksums { through }) => peer.checksums.wanted_through = Some(through),
+                Some(PeerMessage::Checksums { through }) if through > peer.checksums.given_through => {
+                    (peer.checksums.given_through, peer.checksums.arrived) = (through, blobs.next());
+                }
                 Some(PeerMessage::Ask { id, first, last }) => peer.want = Some((id, Span::new(first.max(1), last))),
                 Some(PeerMessage::Give { id, base, first, last, ages }) => {
                     peer.delay = Duration::from_millis(clock(now).wrapping_sub(id).into()).min(PEER_DELAY_MAX);
@@ -225,6 +250,21 @@ impl Peers {
         Some(span)
     }
 
+    /// Asks each peer once it has pruned that far, since any of them may have missed those messages too.
+    pub fn ask_for_checksums(&mut self, now: Instant, through: u64) {
+        for (&seat, Peer { stock, checksums, delay, .. }) in &mut self.peers {
+            let has_pruned = |it: &Stock| it.watermarks.sender >= through && it.spans().around(through).is_none();
+            if checksums.given_through < through && checksums.ask_at <= now && stock.as_ref().is_some_and(has_pruned) {
+                checksums.ask_at = now + PEER_PATIENCE.max(2 * *delay);
+                self.outgoing.push((seat, PeerMessage::AskChecksums { through }, Vec::new()));
+            }
+        }
+    }
+
+    pub fn give_checksums(&mut self, seat: Seat, through: u64, checksums: Bytes) {
+        self.outgoing.push((seat, PeerMessage::Checksums { through }, vec![checksums]));
+    }
+
     /// Tells every peer what this member has.
     pub fn announce(&mut self, inventory: &Inventory, retention: &Retention, missing: u64, owed: Option<&Spans>) {
         let unreadable = inventory.unreadable.iter().chain(inventory.suspects.iter()).collect();
@@ -260,11 +300,21 @@ impl Peers {
             self.job = Some(PeerJob::Fetch { seat, incarnation, id, first: span.first });
             return Some(Chore::Fetch { want: id, span, bytes: FETCH_BYTES_MAX });
         }
+        for (&seat, peer) in &mut self.peers {
+            if let Some(checksums) = peer.checksums.arrived.take() {
+                self.job = Some(PeerJob::TakeChecksums);
+                return Some(Chore::TakeChecksums(checksums));
+            }
+            if let Some(through) = peer.checksums.wanted_through.take_if(|_| !peer.is_line_busy) {
+                self.job = Some(PeerJob::GiveChecksums { seat, through });
+                return Some(Chore::GiveChecksums);
+            }
+        }
         let follows = |one: &Arrival, next: &Arrival| (one.seat, one.span.last + 1) == (next.seat, next.span.first);
         let run = self.arrived.chunk_by(follows).next().filter(|_| !self.is_resting)?;
         self.job = Some(PeerJob::Fill(run.len()));
         let batches = run.iter().flat_map(|arrival| &arrival.batches).cloned().collect();
-        Some(Chore::Fill { batches, saved: self.base.mark, makes_room: false })
+        Some(Chore::Fill { batches, saved: self.base.mark, makes_room: false, far_ages: None })
     }
 
     /// A chore has ended, and the snapshot is now that one. Gives the chore, if it was for the peers.

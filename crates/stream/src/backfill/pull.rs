@@ -80,7 +80,12 @@ impl Pull {
         self.writing = run.len();
         let makes_room =
             run.iter().any(|(backfill, _)| needed.is_some_and(|it| (backfill.first..=backfill.last).contains(&it)));
-        Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved, makes_room })
+        Some(Chore::Fill {
+            batches: run.iter().map(|(_, body)| body.clone()).collect(),
+            saved,
+            makes_room,
+            far_ages: None,
+        })
     }
 
     pub fn is_writing(&self) -> bool {

@@ -14,11 +14,12 @@ use super::offcuts::{Offcuts, Yardstick};
 use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::stamps::Released;
+use super::vintages::Vintages;
 use super::{Head, Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Replacement, Tend, Yield};
 use crate::recovery::base::Base;
-use crate::retention::{Limits, Retention, Watermarks};
+use crate::retention::{Age, Limits, Retention, Watermarks};
 use crate::wire::Backfill;
 use crate::{Mark, Role, Settings};
 
@@ -33,6 +34,8 @@ pub struct Chores {
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
     filled: Option<Mark>,
+    vintages: Vintages,
+    missed_through: u64,
     /// The end of what readers were last given from memory.
     bypassed: Option<Mark>,
     fetcher: Cursor,
@@ -70,6 +73,8 @@ impl Chores {
             prunable_through,
             filler,
             filled,
+            vintages: Vintages::default(),
+            missed_through: 0,
             bypassed,
             fetcher,
             scrubber,
@@ -95,7 +100,13 @@ impl Chores {
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: store.tend_log()? }),
             Chore::Compare(mark) => self.compare(mark).map(|kinship| Yield::Compared(mark, kinship)),
             Chore::Fetch { want, span, bytes } => self.fetch(store, want, span, bytes).map(Yield::Fetched),
-            Chore::Fill { batches, saved, makes_room } => {
+            Chore::GiveChecksums => Ok(Yield::Checksums(store.pruned_checksums().export())),
+            Chore::TakeChecksums(bytes) => {
+                store.pruned_checksums().import(&bytes, &store.base());
+                Ok(Yield::Checksums(Bytes::new()))
+            }
+            Chore::Fill { batches, saved, makes_room, far_ages } => {
+                far_ages.iter().for_each(|far| self.note_far_ages(far));
                 let mut fill = || self.fill(store, batches.clone(), saved).inspect_err(|_| self.filler.finish());
                 if makes_room { store.0.reserve.spend_room_on(fill) } else { fill() }
             }
@@ -146,6 +157,7 @@ impl Chores {
             lacks_room_for_parity: self.parity.lacks_room(),
             flawed: self.log.flawed(),
             mended_files: self.log.mended_files(),
+            missed_through: self.missed_through,
             unscanned_hours: self.memory.scan_age.hours(),
             finds: self.finds(&extents),
             last_hidden: extents.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
@@ -192,11 +204,14 @@ impl Chores {
             self.ages.pause();
         }
         self.ages.advance(tend.now, needless, keep_age);
+        tend.far_ages.iter().for_each(|far| self.note_far_ages(far));
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, &self.log.held(), needless, keep_age));
         let Retention { watermarks, confirmations, .. } = &tend.retention;
         // One that was displaced while it was cut off still counts as agreed.
         self.is_overtaken = store.lone().is_some_and(|lone| lone.is_overtaken());
         let is_current = tend.consent.is_some() && !self.is_overtaken;
+        let passed = Span::new(self.watermark() + 1, watermarks.of(self.role).min(needless));
+        self.missed_through = self.log.held().gaps_in(passed).hull().map_or(self.missed_through, |span| span.last);
         // Nothing is backfilled below the far end's low watermark, and a full disk cannot wait for a backfill.
         let mut unobtainable = tend.unobtainable.clone();
         unobtainable.insert(Span::new(1, watermarks.of(self.role)));
@@ -263,7 +278,7 @@ impl Chores {
         }
         lock(&store.0.extents).spared().iter().for_each(|untied| owed.insert(untied));
         let keep_age = self.limits.keep_age().filter(|_| self.role == Role::Sender);
-        let aged_through = keep_age.map_or(0, |age| self.ages.older_than(age));
+        let aged_through = keep_age.map(|age| self.ages.older_than(age));
         let mut checksums = store.pruned_checksums().begin_pruning(is_full, aged_through);
         while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
             if last > consent.through {
@@ -405,7 +420,15 @@ impl Chores {
             return Ok(Yield::Filled { bytes });
         }
         lock(&store.0.extents).cover(batches.last().map_or(0, |batch| batch.end.position), saved)?;
-        self.filler.append(&batches.iter().map(Batch::record).collect::<Vec<_>>())?;
+        let runs =
+            Vec::from_iter(batches.chunk_by(|one, next| self.vintages.are_alike(one.end.position, next.end.position)));
+        // A retry after a failure may find the first of them written.
+        for run in runs.into_iter().filter(|run| run.iter().any(|batch| !held.gaps_in(batch.span()).is_empty())) {
+            if !self.vintages.are_alike(run[0].before.position, run[0].end.position) {
+                self.filler.finish();
+            }
+            self.filler.append(&run.iter().map(Batch::record).collect::<Vec<_>>())?;
+        }
         lock(&store.0.extents).note_true(batches.iter().flat_map(|batch| [batch.before, batch.end]).collect());
         self.filled = batches.last().map(|batch| batch.end);
         if batches.iter().any(|batch| self.lacked.around(batch.end.position).is_some()) {
@@ -415,6 +438,12 @@ impl Chores {
             lock(&store.0.extents).follow_chain()?;
         }
         Ok(Yield::Filled { bytes })
+    }
+
+    fn note_far_ages(&mut self, far: &[Age]) {
+        if self.limits.keep_age().is_some() {
+            self.vintages = Vintages::of(far, self.limits.open_age_max(0));
+        }
     }
 
     fn compare(&self, mark: Mark) -> io::Result<Kinship> {

@@ -7,14 +7,16 @@
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use scree_base::{decode, encode};
+use bytes::Bytes;
 use scree_log::{Cursor, Disk, Log, Register, Span};
 
 use super::{invalid, lock};
 use crate::ProducerId;
 use crate::batch::{StoredRun, runs_in};
 use crate::checksums::RecentChecksums;
-use crate::limits::{PRUNED_BYTES_PER_TENDING, PRUNED_CHECKSUMS_MAX, PRUNED_CHECKSUMS_MIN, PRUNED_CHECKSUMS_SHARE};
+use crate::limits::{
+    PEER_CHECKSUMS_MAX, PRUNED_BYTES_PER_TENDING, PRUNED_CHECKSUMS_MAX, PRUNED_CHECKSUMS_MIN, PRUNED_CHECKSUMS_SHARE,
+};
 use crate::recovery::admission::Tip;
 use crate::recovery::base::Base;
 
@@ -31,6 +33,7 @@ pub struct PrunedChecksums {
 pub struct Pruning<'a> {
     kept: &'a PrunedChecksums,
     is_full: bool,
+    do_expire: bool,
     expired_through: u64,
     base: Option<Arc<Base>>,
     bytes_read: usize,
@@ -53,22 +56,36 @@ impl PrunedChecksums {
         self.load().as_ref()?.checksums.get(producer, seq)
     }
 
-    /// Nothing stays of the messages up to `expired_through`.
-    pub fn begin_pruning(&self, is_full: bool, expired_through: u64) -> Pruning<'_> {
+    /// For a peer that has missed some of what was pruned.
+    pub fn export(&self) -> Bytes {
+        let mut checksums = self.load().as_ref().map(|it| it.checksums.clone()).unwrap_or_default();
+        checksums.keep_within(PEER_CHECKSUMS_MAX);
+        checksums.to_bytes().into()
+    }
+
+    pub fn import(&self, bytes: &[u8], base: &Base) {
+        if let Some((loaded, checksums)) = self.load().as_mut().zip(RecentChecksums::from_bytes(bytes)) {
+            loaded.checksums.merge(checksums, |tip| base.tip_at(tip.position) == tip, self.capacity());
+            loaded.is_synced = false;
+        }
+        self.sync();
+    }
+
+    /// Nothing stays of the messages up to `expired_through`, which is `None` if none ever expire.
+    pub fn begin_pruning(&self, is_full: bool, expired_through: Option<u64>) -> Pruning<'_> {
+        let (do_expire, expired_through) = (expired_through.is_some(), expired_through.unwrap_or(0));
         if expired_through > 0
             && let Some(loaded) = self.load().as_mut()
         {
             loaded.is_synced &= !loaded.checksums.forget_through(expired_through);
         }
-        Pruning { kept: self, is_full, expired_through, base: None, bytes_read: 0 }
+        Pruning { kept: self, is_full, do_expire, expired_through, base: None, bytes_read: 0 }
     }
 
     /// Gives how many bytes it has read of the file that ends at `last`, and whether they had anything to keep.
-    fn read_file(&self, last: u64, base: &Base) -> (usize, bool) {
+    fn read_file(&self, last: u64, base: &Base, do_expire: bool) -> (usize, bool) {
         let files = self.log.files_in(Span::new(last, last));
         let span = Span::new(files.iter().map(|(_, file)| file.first).min().unwrap_or(last), last);
-        let capacity = (self.log.segment_bytes() / PRUNED_CHECKSUMS_SHARE) as usize / size_of::<u128>();
-        let capacity = capacity.clamp(PRUNED_CHECKSUMS_MIN, PRUNED_CHECKSUMS_MAX);
         // Lookups do not wait for the file to be read.
         let Some(mut checksums) = self.load().as_ref().map(|it| it.checksums.clone()) else { return (0, false) };
         let (mut bytes, mut has_changed) = (0, false);
@@ -78,7 +95,11 @@ impl PrunedChecksums {
             // A file that was spared is pruned after later ones.
             let is_later = |kept: Tip| kept.position >= tip.position && base.tip_at(kept.position) == kept;
             if is_recent && tip.writer_epoch.is_some() && !checksums.tip(producer).is_some_and(is_later) {
-                checksums.extend(producer, &run.checksums(), (run.end, tip.writer_epoch), capacity);
+                let own = run.checksums();
+                checksums.extend(producer, &own, (run.end, tip.writer_epoch), self.capacity());
+                if do_expire {
+                    checksums.note_run(producer, own.len() as u64 - 1);
+                }
                 has_changed = true;
             }
         };
@@ -94,9 +115,14 @@ impl PrunedChecksums {
         (bytes, has_changed)
     }
 
+    fn capacity(&self) -> usize {
+        let capacity = (self.log.segment_bytes() / PRUNED_CHECKSUMS_SHARE) as usize / size_of::<u128>();
+        capacity.clamp(PRUNED_CHECKSUMS_MIN, PRUNED_CHECKSUMS_MAX)
+    }
+
     fn sync(&self) {
         if let Some(loaded) = lock(&self.loaded).as_mut().filter(|it| !it.is_synced) {
-            loaded.is_synced = loaded.register.store(&encode(&loaded.checksums)).is_ok();
+            loaded.is_synced = loaded.register.store(&loaded.checksums.to_bytes()).is_ok();
         }
     }
 
@@ -118,7 +144,7 @@ impl Pruning<'_> {
         } else if self.bytes_read >= PRUNED_BYTES_PER_TENDING {
             return self.is_full;
         }
-        let (bytes, has_changed) = self.kept.read_file(last, self.base.get_or_insert_with(base));
+        let (bytes, has_changed) = self.kept.read_file(last, self.base.get_or_insert_with(base), self.do_expire);
         self.bytes_read += bytes;
         // The pruning itself may need what room is left.
         if has_changed && !self.is_full {
@@ -144,7 +170,7 @@ impl Loaded {
             }
             opened => opened,
         }?;
-        let checksums = bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default();
+        let checksums = bytes.and_then(|bytes| RecentChecksums::from_bytes(&bytes)).unwrap_or_default();
         Ok(Loaded { register, checksums, is_synced: true })
     }
 }

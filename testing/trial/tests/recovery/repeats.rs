@@ -124,6 +124,21 @@ fn no_checksum_of_a_message_outlasts_keep_seconds() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn a_names_fresh_checksums_outlast_its_expired_ones() -> Outcome {
+    const KEEP: Duration = Duration::from_secs(120);
+    let world = &mut world_with_guests(Settings { keep_seconds: Some(KEEP.as_secs()), ..settings() })?;
+    for seqs in [1..=3, 4..=6] {
+        assert_eq!(send(world, "open", seqs), None);
+        prune(world)?;
+        world.run_for(KEEP * 5 / 8)?;
+    }
+    restart(world)?;
+    assert_eq!(["open", "close"].map(|word| send(world, word, 2..=2)), [Some(Reason::Unverifiable); 2]);
+    assert_eq!(["open", "close"].map(|word| send(world, word, 4..=6)), [None, Some(Reason::Conflict)]);
+    Ok(())
+}
+
 /// See `journal/comparing-repeats.md`.
 #[test]
 #[should_panic(expected = "a guess is confirmed")]

@@ -99,3 +99,16 @@ fn a_slow_streams_spare_files_are_small() -> Outcome {
     assert!(world.receiver.disk.used_bytes() < 3 << 20);
     Ok(())
 }
+
+#[test]
+fn a_message_that_was_backfilled_leaves_as_soon_as_one_that_was_not() -> Outcome {
+    let world = &mut slow_world(Settings { keep_seconds: Some(KEEP.as_secs()), ..settings() });
+    submit_secret(world);
+    trickle(world, KEEP - 3 * A_WHILE)?;
+    restart_receiver_on(world, SimDisk::default());
+    trickle(world, A_WHILE)?;
+    assert!(read(world, 2, false).unwrap() > 0);
+    trickle(world, 2 * A_WHILE + KEEP / 4)?;
+    assert_eq!(files_with_secret(world), [""; 0]);
+    Ok(())
+}
