@@ -192,10 +192,10 @@ fn every_member_is_replaced_in_turn_under_load() {
 #[test]
 fn a_member_that_was_down_while_the_others_pruned_compares_repeats_of_that() {
     let world = &mut running_with([3, 3], Settings { keep_bytes: Some(0), ..Settings::default() });
-    world.twins.guests.push("quiet");
+    world.twins.guests.push("twin-quiet");
     let absent = seats::<Sender>(world)[1];
     world.senders.kill(world.now, absent);
-    assert_eq!(machine::<Sender>(world).handle_submit("quiet", 1, &[b"open 1", b"open 2"]), None);
+    assert_eq!(machine::<Sender>(world).handle_submit("twin-quiet", 1, &[b"open 1", b"open 2"]), None);
     for _ in 0..70 {
         write_megabyte(world);
         world.run_for(MOMENT).unwrap();
@@ -208,7 +208,8 @@ fn a_member_that_was_down_while_the_others_pruned_compares_repeats_of_that() {
     settle(world);
     let store = world.senders.hosts[absent].process.as_ref().unwrap().store.clone();
     let mut repeat = |payload: &str| {
-        let answer = scree_trial::clients::submit_plainly(machine::<Sender>(world), &store, "quiet", 1, &[payload]);
+        let answer =
+            scree_trial::clients::submit_plainly(machine::<Sender>(world), &store, "twin-quiet", 1, &[payload]);
         answer.expect("nothing is in the way").and_then(|it| it.refusal).map(|it| it.reason)
     };
     assert_eq!([repeat("open 1"), repeat("close 1")], [None, Some(scree_stream::Reason::Conflict)]);
