@@ -260,7 +260,7 @@ fn the_parity_of_a_file_that_is_away_for_a_start_stays_until_pruning_has_passed_
 fn what_is_set_aside_keeps_its_parity_for_as_long_as_it_stays() {
     for last in [0, 40] {
         let rig = Rig::with_parity(100);
-        rig.rot(&rig.names(".log")[0], 90 * PAGE, PAGE);
+        rig.rot(&rig.names(".log")[0], 50 * PAGE, PAGE);
         rig.log.cut_after(last, Cut::Doubtful).unwrap();
         let rig = Rig::open(&rig.disk, last);
         rig.log.drop_oldest().and_then(|()| rig.log.drop_orphans(100)).unwrap();
