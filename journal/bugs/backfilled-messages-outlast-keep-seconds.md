@@ -14,6 +14,8 @@ The backfill wrote messages of all ages into one file, which goes only with its 
 
 Its file ends wherever the supplier's ages cross a step of an eighth of the limit (`store/vintages.rs`).
 
+The smaller files made four seeds of the trial fail as "pruned early", by up to 1.2 s. A sender spends time some seconds after it has earned it, and so counted that time twice for the ages that it had taken over. The newest message of a long file had hidden that. Those ages now lag like its own.
+
 ## Test
 
 `a_message_that_was_backfilled_leaves_as_soon_as_one_that_was_not` in `recovery/slow_streams.rs`.

@@ -81,28 +81,34 @@ impl Ages {
     }
 
     pub fn list(&self) -> Vec<Age> {
-        let Timeline { running_ms, stamps } = &self.timeline;
+        self.list_at(self.timeline.running_ms)
+    }
+
+    fn list_at(&self, running_ms: u64) -> Vec<Age> {
         let age = |stamp: &Stamp| Age { position: stamp.position, ms: running_ms.saturating_sub(stamp.running_ms) };
-        stamps.iter().filter(|stamp| stamp.position > 0).map(age).collect()
+        self.timeline.stamps.iter().filter(|stamp| stamp.position > 0).map(age).collect()
     }
 
     /// Takes the far end's ages of what this folder has missed, or a backfill would start them all anew.
     ///
     /// They make the folder's own messages older too. So the time since the last missed one is left out, in which this
-    /// end may have been down.
-    pub fn merge(&mut self, far: &[Age], held: &Spans, saved: u64, keep: Duration) {
+    /// end may have been down. The far end has counted already what [`Ages::advance`] counts up to `lag` later.
+    pub fn merge(&mut self, far: &[Age], held: &Spans, saved: u64, keep: Duration, lag: Duration) {
         let first = self.found_through + 1;
         let lacked_through = held.gaps_in(Span::new(first, saved)).iter().next_back().map_or(0, |hole| hole.last);
         let missed = Span::new(first, if first == 1 { u64::MAX } else { lacked_through });
         let far = || far.iter().filter(|age| missed.contains(age.position));
         let down_ms = far().map(|age| age.ms).min().filter(|_| first > 1).unwrap_or(0);
-        let mut ages = self.list();
+        let caught_up_ms = self.timeline.running_ms.saturating_add(millis(lag));
+        let mut ages = self.list_at(caught_up_ms);
         ages.extend(far().map(|&age| Age { ms: age.ms - down_ms, ..age }));
         ages.sort_by_key(|age| Reverse(age.ms));
-        let running_ms = self.timeline.running_ms.max(ages.first().map_or(0, |oldest| oldest.ms));
+        let caught_up_ms = caught_up_ms.max(ages.first().map_or(0, |oldest| oldest.ms));
+        let running_ms = caught_up_ms - millis(lag);
         self.start_ms += running_ms - self.timeline.running_ms;
         self.timeline = Timeline { running_ms, ..Timeline::default() };
-        ages.iter().for_each(|age| self.timeline.stamp_at(running_ms - age.ms, age.position.min(saved), millis(keep)));
+        ages.iter()
+            .for_each(|age| self.timeline.stamp_at(caught_up_ms - age.ms, age.position.min(saved), millis(keep)));
     }
 
     /// All up to this position was saved at least `age` ago.

@@ -204,7 +204,7 @@ impl Chores {
         let lag = self.limits.ageing_lag(receivers_limits).filter(|_| self.role == Role::Sender).unwrap_or_default();
         self.ages.advance(tend.now, tend.ageing_since, needless, keep_age, lag);
         tend.far_ages.iter().for_each(|far| self.note_far_ages(far));
-        tend.far_ages.iter().for_each(|far| self.ages.merge(far, &self.log.held(), needless, keep_age));
+        tend.far_ages.iter().for_each(|far| self.ages.merge(far, &self.log.held(), needless, keep_age, lag));
         let Retention { watermarks, confirmations, .. } = &tend.retention;
         // One that was displaced while it was cut off still counts as agreed.
         self.is_overtaken = store.lone().is_some_and(|lone| lone.is_overtaken());
