@@ -175,6 +175,18 @@ fn millis(span: Duration) -> u64 {
 mod tests {
     use super::*;
 
+    /// The sender then spends the last 2 s, which the receiver has counted already.
+    #[test]
+    fn an_age_that_a_sender_takes_over_gains_nothing_from_the_time_that_it_has_yet_to_spend() {
+        let (mut ages, second) =
+            (Ages::open(Arc::new(scree_log::SimDisk::default()), 0).unwrap(), Duration::from_secs(1));
+        let (keep, lag) = (10 * second, 2 * second);
+        ages.advance(Instant::START, None, 0, keep, lag);
+        ages.merge(&[Age { position: 5, ms: 9000 }], &Spans::default(), 5, keep, lag);
+        ages.advance(Instant::START + lag, Some(Instant::START), 5, keep, lag);
+        assert_eq!([9 * second, keep].map(|age| ages.older_than(age)), [5, 0]);
+    }
+
     /// One position is saved each second, for three days.
     #[test]
     fn an_age_is_never_overstated_and_understated_by_little() {

@@ -7,7 +7,7 @@ use crate::retention::Age;
 /// By the ages that the supplier has told.
 #[derive(Default)]
 pub struct Vintages {
-    /// The last position of each, in order.
+    /// The last position of each but the youngest, in order.
     ends: Vec<u64>,
 }
 
@@ -16,7 +16,10 @@ impl Vintages {
     pub fn of(ages: &[Age], spread: Duration) -> Vintages {
         let vintage = |age: &Age| u128::from(age.ms) / spread.as_millis().max(1);
         let runs = ages.chunk_by(|one, next| vintage(one) == vintage(next));
-        Vintages { ends: runs.filter_map(|run| Some(run.last()?.position)).collect() }
+        // The youngest goes on with whatever was saved since.
+        Vintages {
+            ends: runs.filter_map(<[Age]>::last).filter(|age| vintage(age) > 0).map(|age| age.position).collect(),
+        }
     }
 
     pub fn are_alike(&self, one: u64, other: u64) -> bool {
