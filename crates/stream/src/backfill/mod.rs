@@ -35,6 +35,7 @@ use crate::absence::Absences;
 use crate::checkpoint::Checkpoint;
 use crate::inbox::Broken;
 use crate::job::{Chore, Commit, Inventory, Kinship, Task, Tend, Yield};
+use crate::limits::AWAKE_GAP_MAX;
 use crate::outbox::Outbox;
 use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
 use crate::wire::{Backfill, Holdings, Holes, Inquiry, Kind, Loss, Session};
@@ -63,6 +64,7 @@ pub struct Backfiller {
     far_ages: Option<Vec<Age>>,
     /// See [`Tend::ageing_since`].
     ageing_since: Option<Instant>,
+    awake_at: Option<Instant>,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
@@ -149,6 +151,7 @@ impl Backfiller {
             bypass: Bypass::default(),
             far_ages: None,
             ageing_since: None,
+            awake_at: None,
             surveyed_through: 0,
             holes,
             unreadable: Spans::default(),
@@ -226,6 +229,18 @@ impl Backfiller {
     /// Messages age only while this stream's own evidence shows that a reader could read them.
     pub fn set_ageing(&mut self, now: Instant, is_ageing: bool) {
         self.ageing_since = is_ageing.then(|| self.ageing_since.unwrap_or(now));
+    }
+
+    /// A receiver calls it with each timeout and before each chore. A process that was frozen has served nobody meanwhile.
+    pub fn note_awake(&mut self, now: Instant) {
+        if self.awake_at.replace(now).is_some_and(|then| now - then > AWAKE_GAP_MAX) {
+            self.ageing_since = self.ageing_since.map(|_| now);
+        }
+    }
+
+    /// So that a slow chore does not pass for a freeze.
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.awake_at.filter(|_| self.job.is_some() && self.is_ageing()).map(|then| then + AWAKE_GAP_MAX / 2)
     }
 
     pub fn is_ageing(&self) -> bool {

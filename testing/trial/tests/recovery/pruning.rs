@@ -40,6 +40,24 @@ fn a_leap_of_the_clocks_prunes_nothing_and_the_time_that_then_passes_does() -> O
     Ok(())
 }
 
+/// The sender is down, so that only the receiver counts.
+#[test]
+fn the_time_for_which_a_receiver_is_frozen_is_no_age_but_that_of_a_slow_chore_is() -> Outcome {
+    for is_frozen in [true, false] {
+        let world = &mut world_with(by_age())?;
+        world.sites[0].host.kill();
+        for _ in 0..8 {
+            world.receiver.paused_until = world.now + if is_frozen { KEEP / 4 } else { Duration::ZERO };
+            world.receiver.process.as_mut().unwrap().hangs_in_job = Some(Worker::Background);
+            world.run_for(KEEP / 4)?;
+            world.receiver.process.as_mut().unwrap().hangs_in_job = None;
+            world.run_for(Duration::from_millis(300))?;
+        }
+        assert_eq!(watermarks(world) == [0], is_frozen);
+    }
+    Ok(())
+}
+
 #[test]
 fn ends_that_restart_twice_a_second_still_prune_by_age() -> Outcome {
     let world = &mut world_with(by_age())?;
