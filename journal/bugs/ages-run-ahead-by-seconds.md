@@ -13,7 +13,7 @@ it, and so counted that twice for ages that it had taken over from the receiver.
 
 ## Fix
 
-A receiver that has had no turn for 500 ms counts on from the moment that it wakes. It keeps a timer while a chore is out, so a slow disk still ages the log.
+Of any time without a turn, a receiver counts only 120 ms. A first version counted up to 500 ms, and seed 22988 failed for a freeze of 340. It keeps a timer while a chore is out, so a slow disk still ages the log.
 Ages that a sender takes over lag like its own.
 
 ## Test
@@ -22,4 +22,4 @@ Ages that a sender takes over lag like its own.
 
 ## Cost
 
-On a machine that often gives the stream no turn for half a second, messages stay longer than `keep_seconds` by those gaps.
+On a machine whose timers are often late, messages stay longer than `keep_seconds` by that lateness. Each freeze can still count for up to 120 ms.

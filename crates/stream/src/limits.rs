@@ -150,8 +150,8 @@ pub const ATTENDANCE_GAP_MIN: Duration = Duration::from_millis(250);
 pub const ATTENDANCE_GAP_MAX: Duration = Duration::from_secs(30);
 /// So much of the wait for an answer counts as served, if the answer says so.
 pub const ATTENDANCE_ROUND_TRIP: Duration = Duration::from_secs(1);
-/// A receiver that has had no turn for longer was frozen, and its messages have not aged.
-pub const AWAKE_GAP_MAX: Duration = Duration::from_millis(500);
+/// A little more than lies between two tendings. Of a longer time without a turn, a receiver's messages age by only this.
+pub const AWAKE_GAP_MAX: Duration = Duration::from_millis(120);
 /// The most that the log ages from one tending to the next, in case even the monotonic clock leaps.
 pub const AGE_STEP_MAX: Duration = Duration::from_secs(10);
 /// A crash forgets at most one part in this many of the incarnation's running time, and at most `AGES_PERIOD_MAX`.

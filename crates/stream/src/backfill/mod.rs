@@ -234,7 +234,8 @@ impl Backfiller {
     /// A receiver calls it with each timeout and before each chore. A process that was frozen has served nobody meanwhile.
     pub fn note_awake(&mut self, now: Instant) {
         if self.awake_at.replace(now).is_some_and(|then| now - then > AWAKE_GAP_MAX) {
-            self.ageing_since = self.ageing_since.map(|_| now);
+            let counted_from = Instant::START + (now.since_start() - AWAKE_GAP_MAX);
+            self.ageing_since = self.ageing_since.map(|since| since.max(counted_from));
         }
     }
 
