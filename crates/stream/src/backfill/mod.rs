@@ -241,7 +241,8 @@ impl Backfiller {
 
     /// So that a slow chore does not pass for a freeze.
     pub fn wake_at(&self) -> Option<Instant> {
-        self.awake_at.filter(|_| self.job.is_some() && self.is_ageing()).map(|then| then + AWAKE_GAP_MAX / 2)
+        let counts = self.is_ageing() && self.receivers_limits.keep_age().is_some();
+        self.awake_at.filter(|_| counts && self.job.is_some()).map(|then| then + AWAKE_GAP_MAX / 2)
     }
 
     pub fn is_ageing(&self) -> bool {
