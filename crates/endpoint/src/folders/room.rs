@@ -74,13 +74,13 @@ impl Floor {
         let is_within_limit =
             self.own.keep_bytes.is_some_and(|it| own_log_bytes <= it.saturating_add(spare(&self.own)));
         let for_others = if is_within_limit { 0 } else { own_log_bytes / HELD_PER_FREE_MAX };
-        for (share, for_others) in self.shares.iter().zip([for_others, 0]) {
-            // A limit that the disk could never reach says nothing of what `main` needs.
-            let kept = self.main.keep_bytes.filter(|&bytes| Some(bytes) <= share.volume_bytes);
-            let growth = kept.and_then(|kept| kept.saturating_add(spare(&self.main)).checked_sub(main_log_bytes?));
-            let for_main = if share.has_log { growth.unwrap_or(spare(&self.main)) } else { 0 };
-            share.for_logs.store(for_others.saturating_add(for_main), Relaxed);
-        }
+        // A ring is bounded by its window, and so yields only to `main`'s anchor.
+        let share = &self.shares[0];
+        // A limit that the disk could never reach says nothing of what `main` needs.
+        let kept = self.main.keep_bytes.filter(|&bytes| Some(bytes) <= share.volume_bytes);
+        let growth = kept.and_then(|kept| kept.saturating_add(spare(&self.main)).checked_sub(main_log_bytes?));
+        let for_main = if share.has_log { growth.unwrap_or(spare(&self.main)) } else { 0 };
+        share.for_logs.store(for_others.saturating_add(for_main), Relaxed);
     }
 
     /// It may block on that volume. What `main`'s ring has taken counts no longer, or its growth would stop the small streams.
@@ -124,6 +124,15 @@ mod tests {
     #[test]
     fn a_main_that_is_not_open_is_not_taken_for_empty() {
         assert_eq!([Some(0), None].map(|mains_gb| floor_beside([None, Some(100)], 0, true, mains_gb)), [100, 0]);
+    }
+
+    #[test]
+    fn a_stream_with_a_disk_of_its_own_is_not_stopped_by_mains_log_beside_its_anchor() {
+        let main = Settings { keep_bytes: Some(100 * GB), ..Settings::default() };
+        let anchor = Share { volume_bytes: Some(1000 * GB), has_log: true, ..Share::default() };
+        let floor = Floor { own: Settings::default(), main, shares: [Share::default(), anchor] };
+        floor.review(0, Some(0));
+        assert_eq!(floor.shares.each_ref().map(|share| floor.bytes(share)), [0, 0]);
     }
 
     #[test]
