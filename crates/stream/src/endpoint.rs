@@ -67,7 +67,7 @@ pub trait Machine: Endpoint + Sized {
     fn is_late(&self) -> bool;
     /// Asks the far end of this stream for a sign of life, unless a question is open already.
     fn ask_far_end(&mut self, now: Instant);
-    /// When the question that is open was asked. A sender also asks by itself.
+    /// When the question that is open was asked. Under a limit of age, a sender also asks by itself.
     fn unanswered_since(&self) -> Option<Instant>;
 
     /// How far it takes its log to be on disk.
