@@ -111,3 +111,7 @@ None of these was built.
 | A random salt in each run of a batch | This would close it, since the salt is pruned with the messages. But the checksum would then depend on the batching. Each repeat would need the log, and a salvage could no longer tell a resent message from a conflict by its checksum |
 
 The last means a new comparison in the part that keeps duplicates out, for a secret that pruning does not keep anyway: a disk has the deleted files in its free blocks. The third row also shows that the list understated the hole.
+
+A key or salt that the endpoint forgets with the pruned messages was weighed once more. The endpoint must check a bookmark of any age, and whatever lets it do so lets the disk's thief check a guess, unless the secret is the client's.
+That could work: the client begins its checksums from a random value and brings the last to each call, and the disks keep only a hash of it. But the receiver and a new leader could no longer work out the checksums from the log,
+and Kafka's producers have nowhere to keep such a value. It was not built.

@@ -5,7 +5,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from conftest import PlainMesh, eventually, issue, run_scree
+from conftest import PROGRAMS, PlainMesh, eventually, issue, run_scree
 
 AHEAD = b"""
 #include <sys/syscall.h>
@@ -14,6 +14,19 @@ AHEAD = b"""
 int clock_gettime(clockid_t id, struct timespec *time) {
     int result = syscall(SYS_clock_gettime, id, time);
     if (id == CLOCK_REALTIME) time->tv_sec += DAYS * 86400L;
+    return result;
+}
+"""
+# It gains a minute for each byte in that file.
+LEAPING = b"""
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t id, struct timespec *time) {
+    struct stat file;
+    int result = syscall(SYS_clock_gettime, id, time);
+    if (id == CLOCK_REALTIME && stat(LEAPS, &file) == 0) time->tv_sec += 60 * file.st_size;
     return result;
 }
 """
@@ -36,6 +49,25 @@ def test_a_sender_whose_clock_is_ahead_takes_a_valid_certificate(
     options = ["--ca", tls.ca, "--cert", tls.certificate, "--key", tls.key]
     status = run_scree("status", "--at", guarded.sender_admin, *options)
     if "CertificateExpired" in status.stdout + status.stderr:
+        assert "the endpoint's clock is wrong" in status.stdout + status.stderr
         pytest.fail("the certificate is refused")
     assert status.stdout
     assert not status.stderr
+
+
+@pytest.mark.parametrize("node", ["sender", "r0", "receiver"])
+def test_a_node_whose_clock_leaps_as_after_a_snapshot_starts_again_but_not_at_every_leap(
+    stack: ExitStack, folder: Path, monkeypatch: pytest.MonkeyPatch, node: str
+) -> None:
+    mesh, clock, leaps = PlainMesh(folder), folder / "clock.so", folder / "leaps"
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DLEAPS="{leaps}"', "-xc", "-", "-o", clock], input=LEAPING, check=True)
+    for other in {"sender", "r0", "receiver"} - {node}:
+        mesh.start(stack, other)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(clock))
+        mesh.start(stack, node)
+    for number, restarts in enumerate([0, 1, 1]):
+        leaps.write_text("x" * number)
+        subprocess.run([PROGRAMS / "scree", "send", "--to", mesh.sender_api], input=b"%d\n" % number, check=True)
+        assert mesh.path(node, "log").read_text().count("as after a snapshot") == restarts
+    assert run_scree("read", "--at", mesh.receiver_api).stdout == "0\n1\n2\n"

@@ -5,7 +5,8 @@ import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
+from pathlib import Path
 
 import cramjam
 import kafka
@@ -147,6 +148,25 @@ def test_an_end_that_may_be_retired_for_its_spare_draws_no_clients(stack, folder
     assert metadata() == b""
     site.start("r0")
     eventually(metadata)
+
+
+def test_nor_does_a_group(stack: ExitStack, folder: Path) -> None:
+    site, members = Site(stack, folder, members=3), ["sender", "sender.1", "sender.2"]
+    for node in ["r0", *members]:
+        site.kill(node)
+    for member in members:
+        config = folder / member / "config.toml"
+        config.write_text(re.sub(r"(brokers = .*)]", r'\1, "spare:9092"]', config.read_text()))
+        site.start(member)
+
+    def metadata(member: str) -> bytes:
+        sender = site.bare(member)
+        sender.send(METADATA, 1, bytes(4))
+        return sender.answers.read(1)
+
+    assert not any(map(metadata, members * 2))
+    site.start("r0")
+    eventually(lambda: all(map(metadata, members)))
 
 
 def test_a_failed_record_is_remembered_on_a_new_machine(stack, folder):

@@ -61,7 +61,6 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 
 - In a group no stream is served while `main` has no leader, as when it is damaged at two members of three, or waits for a member.
 - If `main`'s volume hangs at a start, the endpoint's other streams do not start either.
-- A reload waits for as long as the mount of the node's own folder hangs.
 - Both ends stop if one restarts while the other's machine is being replaced, since that looks like a restore. Overrule either end.
 - Both ends stop if a backup is so old that the other end has nothing left to check it against. Use an empty folder.
 - `scree salvage` refuses messages whose producer has sent more that is pruned by now. Read those with `--json`.

@@ -74,3 +74,12 @@ A key that such an unpublished `undo` has restored must then be replaced.
 **What remains.** A fork that an endpoint had taken before its upgrade stays. A stopped endpoint whose charter of 0.4.0 is overwritten without `scree install` has only its log to compare.
 And `restate --published` vouches for a file that is older than all 21 kept rosters without merging it.
 The last two have since been [mended](../the-last-nine.md#forks-of-040).
+
+## A warning for what is left
+
+An endpoint now reports `membership_unproven` for as long as its newest issue has no digest, unless that is the founding one. The test is
+`an_endpoint_warns_of_a_charter_without_a_digest_until_that_is_restated`. That is no fix, and `an_upgrade_ends_a_fork_that_the_endpoint_had_taken` is still expected to fail.
+
+We weighed holding the mesh only where the charter displaces a key that the log has. A sound re-key by hand has those bytes too, so an upgrade would stop that site until somebody had fetched the root key. And the forks that leave no trace would stay.
+
+**Cost.** The playbook's upgrade waits for a good status, so such a site must restate and publish first.

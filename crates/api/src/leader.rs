@@ -18,8 +18,8 @@ use tonic_health::pb::health_client::HealthClient;
 
 use crate::reply::{root_cause, screened};
 
-/// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet. A single endpoint
-/// that the far end has not admitted says `UNKNOWN`. It may be retired, so any other goes first.
+/// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet. An end that the
+/// far end has not admitted since its start says `UNKNOWN`. It may be retired, so any other goes first.
 pub const LEADER_SERVICE: &str = "scree.v1.Leader";
 
 /// An election is over long before this. A call then fails, so that its client can say what is in the way.

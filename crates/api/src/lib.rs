@@ -62,6 +62,7 @@ pub use producer::{Producer, dated_name};
 pub use progress::{ProducerError, Progress};
 pub use reader::{Confirmed, Event, Reader, describe, locate};
 pub use reader_client::ReaderClient;
+pub use rejection::explain_expiry;
 pub use reply::reason;
 pub use silence::KEEPALIVE_HEADER;
 pub use start::Start;

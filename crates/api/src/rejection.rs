@@ -59,6 +59,17 @@ impl Rejection {
     }
 }
 
+/// Names the endpoint's clock, if that is why it may have refused this client.
+pub fn explain_expiry(error: io::Error) -> io::Error {
+    let Some(Error::AlertReceived(AlertDescription::CertificateExpired)) =
+        error.get_ref().and_then(|it| it.downcast_ref())
+    else {
+        return error;
+    };
+    let advice = "If this client's certificate and its authority are still valid, the endpoint's clock is wrong";
+    io::Error::new(error.kind(), format!("{error}. {advice}"))
+}
+
 /// It leaves out the key.
 impl std::fmt::Debug for Rejection {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
@@ -88,7 +99,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Judged<S> {
             (Some(rejection), Ok(())) if buffer.filled().len() > before => *rejection.lock() = None,
             _ => {}
         }
-        Poll::Ready(outcome)
+        Poll::Ready(outcome.map_err(explain_expiry))
     }
 }
 

@@ -176,6 +176,7 @@ impl<R: Role> Host for Endpoint<R> {
     fn is_admitted(&self) -> bool {
         self.driver.inspect(|role, _| role.leadership().subscribe().borrow().is_admitted)
             || self.extent().is_some_and(|it| it.is_serving)
+            || self.peers.as_ref().is_some_and(|peers| peers.vetting().is_group_admitted)
     }
 
     fn extent(&self) -> Option<Extent> {

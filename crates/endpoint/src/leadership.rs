@@ -9,7 +9,7 @@ use scree_stream::{Endpoint, Machine, ReadIndex, Report, Seated, State};
 use tokio::sync::{Notify, oneshot, watch};
 
 use super::call_error::{CallError, Cause};
-use crate::site::peers::Peers;
+use crate::site::peers::{Gossip, Peers};
 
 pub struct Leadership<E> {
     pub seated: Seated<E>,
@@ -100,6 +100,12 @@ impl<E: Machine> Leadership<E> {
         let report = self.seated.report();
         let is_running = report.state == State::Running && self.served_term().is_some();
         let is_admitted = is_running || report.state == State::StorageFailed && report.sessions > 0 && !self.is_retired;
+        // First, since those whom the change wakes ask for it.
+        if let Some(peers) = self.peers.as_ref().filter(|_| is_admitted)
+            && !std::mem::replace(&mut peers.vetting().is_group_admitted, true)
+        {
+            peers.gossip_to_all(&Gossip::Admitted);
+        }
         let now = Lead { is_running, is_admitted, ..*self.lead.borrow() };
         self.lead.send_if_modified(|lead| std::mem::replace(lead, now) != now);
         report

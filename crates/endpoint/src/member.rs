@@ -158,6 +158,7 @@ impl<R: Role> Parts<R> {
                     self.peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
                 }
                 Ok(Gossip::Informed(its)) => self.follow_informed(its),
+                Ok(Gossip::Admitted) => self.peers.vetting().is_group_admitted = true,
                 Ok(Gossip::Claim) => self.yield_to(from),
                 Ok(Gossip::Kafka(message)) => self.front_end.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
@@ -219,6 +220,9 @@ impl<R: Role> Parts<R> {
             // First, since only the second lets a peer that has just started be elected.
             if peers.vetting().is_group_informed {
                 peers.gossip_to_all(&Gossip::Informed(Trust::of(&self.papers.charter())));
+            }
+            if peers.vetting().is_group_admitted {
+                peers.gossip_to_all(&Gossip::Admitted);
             }
             peers.gossip_to_all(&Gossip::Trust(Trust::of(&self.papers.charter())));
             sleep(GOSSIP_GAP).await;

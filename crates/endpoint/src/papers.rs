@@ -8,6 +8,7 @@ use scree_group::Roster;
 use scree_log::Disk;
 use scree_mesh::MeshEndpoint;
 use scree_net::{Handle, Identity};
+use scree_node::errand::Errands;
 use scree_node::expiry::Expiry;
 use scree_node::reload::Aside;
 use scree_node::{Config, EndpointConfig, labels, published};
@@ -29,6 +30,9 @@ pub struct Papers {
     disk: Arc<dyn Disk>,
     /// Only a lone end's.
     anchor: Option<Arc<dyn Disk>>,
+    began_without_group: bool,
+    /// A reload touches no folder itself.
+    at_folders: Errands,
 }
 
 /// All of a site's, as a reload sees them.
@@ -60,6 +64,8 @@ impl Papers {
             intake,
             known,
             labels,
+            began_without_group: !charter.is_group(charter.node),
+            at_folders: Errands::at("the anchor, `published` or the data folder"),
             charter: watch::Sender::new(charter.into()),
             is_retired: watch::Sender::new(false),
             disk,
@@ -100,7 +106,13 @@ impl Papers {
         *self.is_retired.borrow()
     }
 
-    /// Neither the charter nor the TLS policy waits for the other, since each may shut out a thief.
+    /// Whether this endpoint's end has become a group since it started.
+    pub fn awaits_restart(&self) -> bool {
+        let charter = self.charter();
+        self.began_without_group && charter.is_group(charter.node)
+    }
+
+    /// Neither the charter nor the TLS policy waits for the other, or for a note, since each may shut out a thief.
     pub fn reload(
         &self,
         config: &Config,
@@ -109,7 +121,17 @@ impl Papers {
         mesh_endpoint: &Handle<MeshEndpoint>,
     ) -> Result<()> {
         let taken = self.take_identity(config, identity, streams, mesh_endpoint);
-        taken.and(self.reload_access(config.endpoint()?).context(Aside("kept its TLS files")))
+        let admitted = self.reload_access(config.endpoint()?).context(Aside("kept its TLS files"));
+        let noted = if self.is_retired() { Ok(()) } else { self.note_charter(config, taken.is_ok()) };
+        taken.and(noted.context(Aside("cannot note its charter"))).and(admitted)
+    }
+
+    fn note_charter(&self, config: &Config, is_taken: bool) -> Result<()> {
+        let (papers, config, charter) = (self.clone(), config.clone(), self.charter());
+        self.at_folders.run(move || {
+            papers.labels.send_replace(labels::load(&config, &charter).into());
+            if is_taken { data::claim(&*papers.disk, papers.anchor.as_deref(), &charter) } else { Ok(()) }
+        })
     }
 
     fn reload_access(&self, config: &EndpointConfig) -> Result<()> {
@@ -135,18 +157,19 @@ impl Papers {
             ensure!(is_retired, "it takes a restart to give a member another key");
             return Ok(());
         }
-        self.labels.send_replace(labels::load(config, &charter).into());
         self.charter.send_replace(charter.clone());
         // The streams first, so that they know the key of whatever the mesh endpoint lets in.
         streams.reload(&identity);
         mesh_endpoint.reload(identity, MeshEndpoint::reload);
         self.is_retired.send_replace(false);
         if self.anchor.is_none() {
-            streams.take_roster(config.group(&charter)?.context("the charter names no group")?)?;
+            let config = config.clone();
+            let roster = self.at_folders.run(move || config.group(&charter))?;
+            streams.take_roster(roster.context("the charter names no group")?)?;
         } else if charter.is_group(charter.node) {
             tracing::warn!("this endpoint goes on alone, and joins its group at its next start");
         }
-        data::claim(&*self.disk, self.anchor.as_deref(), &charter).context(Aside("cannot note its charter"))
+        Ok(())
     }
 }
 

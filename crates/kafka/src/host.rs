@@ -9,7 +9,7 @@ use tokio::io::DuplexStream;
 pub trait Host: Send + Sync {
     fn seat(&self) -> Seat;
 
-    /// Whether the other end has taken this process for its partner. One that was retired in its absence never is.
+    /// Whether the other end has taken this process or its group for its partner. One that was retired in its absence never is.
     fn is_admitted(&self) -> bool {
         true
     }

@@ -81,9 +81,8 @@ impl FrontEnd {
 
     /// The leader's, as clients are told.
     pub(crate) fn leading_seat(&self) -> Option<usize> {
-        // A single end that lists a spare may have been retired for it, and must then draw no clients.
-        let may_be_retired =
-            |seat: &Seat| seat.members == 1 && self.settings.brokers.len() > 1 && !self.host.is_admitted();
+        // An end that lists a spare may have been retired for it, and must then draw no clients.
+        let may_be_retired = |seat: &Seat| self.settings.brokers.len() > seat.members && !self.host.is_admitted();
         Some(self.host.seat()).filter(|seat| !may_be_retired(seat))?.leader
     }
 

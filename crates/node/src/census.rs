@@ -115,7 +115,8 @@ impl Census {
             let kept = self.uncalled.iter().filter_map(|&(node, _)| Some((node, *self.contacts.get(&node)?)));
             self.contacts = kept.collect();
         }
-        let names = self.uncalled.drain(..self.uncalled.len().min(ROLL_NAMES_MAX)).collect();
+        let ends = roll_call::end_members(charter).flat_map(|member| roll_call::names_of(charter, member));
+        let names = take_batch(&mut self.uncalled, ends.collect());
         self.is_urgent &= !self.uncalled.is_empty();
         self.latest.1 = Instant::now();
         roll_call::make(&self.reloader, names, true)
@@ -142,10 +143,35 @@ impl Census {
     }
 }
 
+/// Each has the `ends`, since it may take the place of a roll call by which `scree publish` asks them for objections.
+fn take_batch(uncalled: &mut Vec<Name>, mut ends: Vec<Name>) -> Vec<Name> {
+    uncalled.retain(|name| !ends.contains(name));
+    ends.extend(uncalled.drain(..uncalled.len().min(ROLL_NAMES_MAX - ends.len())));
+    ends
+}
+
 /// Of any relay.
 fn most_links(charter: &Charter) -> u32 {
     let Some(topology) = &charter.topology else { return 0 };
     let mut counts = vec![0; topology.node_count()];
     topology.links.iter().flat_map(|&(a, b)| [a, b]).filter(|it| it.is_relay()).for_each(|it| counts[it.index()] += 1);
     counts.into_iter().max().unwrap_or(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_roll_call_of_a_large_mesh_names_the_ends() {
+        let ends = Vec::from([NodeId::SENDER, NodeId::RECEIVER].map(|end| (end, [0; 32])));
+        let relays = Vec::from_iter((0..3000).map(|number| (NodeId::relay(number), [0; 32])));
+        let (mut uncalled, mut called) = ([&ends[..], &relays].concat(), Vec::<Name>::new());
+        while !uncalled.is_empty() {
+            let batch = take_batch(&mut uncalled, ends.clone());
+            assert!(batch.len() <= ROLL_NAMES_MAX);
+            called.extend(batch.strip_prefix(&ends[..]).unwrap());
+        }
+        assert_eq!(called, relays);
+    }
 }

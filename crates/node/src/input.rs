@@ -5,13 +5,12 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc;
-use std::thread;
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{Mode, OFlags};
 use serde::de::DeserializeOwned;
+
+use crate::errand::Errands;
 
 /// What a file is called in errors, and the size beyond which it must be some other file.
 #[derive(Clone, Copy)]
@@ -36,9 +35,6 @@ pub const TOPOLOGY: Kind = Kind { name: "the topology ", mib_max: 512 };
 /// For the error about a signed file that does not parse.
 pub const BINARY: &str = "such a file is binary, and is spoilt if it is edited or copied as text";
 
-/// A revocation waits this long for each file that hangs.
-const MOUNT_WAIT_MAX: Duration = Duration::from_secs(10);
-
 static TAKES_PIPES: AtomicBool = AtomicBool::new(true);
 
 /// From now on this process reads only regular files. It is for a node, whose reload would wait for a pipe's writer for
@@ -49,15 +45,8 @@ pub fn refuse_pipes() {
 
 /// For files on a mount of their own, which may hang. A node then goes on without them, and leaves a thread waiting.
 pub(crate) fn in_time<T: Send + 'static>(path: &Path, read: fn(&Path) -> Result<T>) -> Result<T> {
-    if TAKES_PIPES.load(Relaxed) { read(path) } else { within(MOUNT_WAIT_MAX, path, read) }
-}
-
-fn within<T: Send + 'static>(wait: Duration, path: &Path, read: fn(&Path) -> Result<T>) -> Result<T> {
-    let ((done, outcome), own) = (mpsc::channel(), path.to_owned());
-    thread::Builder::new().name("read".into()).spawn(move || done.send(read(&own)).ok())?;
-    outcome
-        .recv_timeout(wait)
-        .map_err(|_| anyhow!("cannot read {}: its file system does not answer", path.display()))?
+    let own = path.to_owned();
+    if TAKES_PIPES.load(Relaxed) { read(path) } else { Errands::at(path.display().to_string()).run(move || read(&own)) }
 }
 
 fn open_file(path: &Path) -> Result<File> {
@@ -160,17 +149,6 @@ fn is_private(owner: u32, mode: u32) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    /// To open a pipe that has no writer hangs as a mount does.
-    #[test]
-    fn a_read_that_hangs_is_given_up() {
-        let folder = tempfile::tempdir().unwrap();
-        let (path, read) = (folder.path().join("node.crt"), |path: &Path| Ok(std::fs::read(path)?));
-        rustix::fs::mkfifoat(rustix::fs::CWD, &path, Mode::RWXU).unwrap();
-        let error = within(Duration::from_millis(10), &path, read).unwrap_err();
-        assert!(error.to_string().contains("does not answer"));
-        std::fs::write(&path, "").unwrap();
-    }
 
     #[test]
     fn only_root_shares_a_secret_and_only_with_a_group_that_cannot_change_it() {

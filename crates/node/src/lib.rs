@@ -12,6 +12,7 @@ pub mod config;
 pub mod courier;
 mod disk_shelf;
 mod dossier;
+pub mod errand;
 pub mod expiry;
 pub mod folder;
 mod identity;

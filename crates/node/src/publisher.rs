@@ -60,7 +60,8 @@ impl Publisher {
 
     /// For `scree member restate`.
     pub fn file(&self) -> Result<Vec<u8>> {
-        self.reloader.call(|Reloader { standing: Standing { installed, log, .. }, gossip, .. }| {
+        self.reloader.call(|Reloader { standing, gossip, .. }| {
+            let Standing { installed, log, .. } = &**standing;
             let refused = (gossip.log().serial() > log.serial()).then(|| gossip.log().to_file());
             let is_ahead = installed.charter.edition.serial > log.serial().max(FOUNDING_SERIAL);
             let files = [Some(log.to_file()), refused, is_ahead.then(|| installed.to_bytes())];
@@ -73,7 +74,7 @@ impl Publisher {
         let (log, standing) = self.reloader.call(|node| (node.gossip.log().clone(), node.standing.clone()))?;
         let next_log = ChangeLog::from_file(file, standing.charter.signer())?;
         let may_be_unknown = standing.installed.charter.edition.serial > log.serial().max(FOUNDING_SERIAL);
-        let (next, charter) = (succeed(&standing, &log, &next_log)?.charter, standing.charter);
+        let (next, charter) = (succeed(&standing, &log, &next_log)?.charter, standing.charter.clone());
         let losers: Vec<_> = end_members(&charter).filter(|&member| next.revokes(&charter, member)).collect();
         if !is_forced {
             let news = next_log.changes().filter(|change| change.edition.serial > log.serial()).collect_vec();

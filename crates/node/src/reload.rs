@@ -1,5 +1,5 @@
 //! Keeps a running node up to date, on a thread of its own: with the changes that the mesh brings, and with its files
-//! on SIGHUP. A file that is bad holds up nothing that does not depend on it.
+//! on SIGHUP. A file that is bad, or a mount that hangs, holds up nothing that does not depend on it.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
-use scree_base::{Instant, NodeId, SecretKey};
+use scree_base::{Charter, Instant, NodeId, SecretKey};
 use scree_mesh::fleet::{Gossip, Withdrawal};
 use scree_net::{Clock, Identity};
 
 use crate::courier::Courier;
+use crate::errand::Errands;
 use crate::expiry::{DAY_S, Expiry};
 use crate::key_file::NodeKey;
 use crate::{
@@ -65,7 +66,13 @@ pub struct Unstarted {
 impl Unstarted {
     pub fn new(courier: Courier) -> Unstarted {
         let (calls, called) = mpsc::channel();
-        let handle = Handle { calls, waker: courier.waker(), complaints: Arc::default(), reach: Arc::default() };
+        let handle = Handle {
+            calls,
+            waker: courier.waker(),
+            complaints: Arc::default(),
+            reach: Arc::default(),
+            may_be_forked: Arc::default(),
+        };
         Unstarted { handle, called, courier }
     }
 
@@ -80,14 +87,21 @@ impl Unstarted {
         let mut gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
         gossip.set_restored(original::is_copy(config, &standing.charter));
         process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
+        // A relay shuts nobody out, and on crowded cores its work can take long.
+        let is_relay = config.node.is_relay();
+        let errands = |place| if is_relay { Errands::unhurried() } else { Errands::at(place) };
         let mut reloader = Reloader {
+            at_config: errands("the config"),
+            at_keys: errands("the charter and the keys"),
+            at_copies: errands("the anchor, `published` or the data folder"),
+            has_lasting_roster: has_lasting_roster(config, &standing),
             is_stored: false,
             has_copy: true,
             is_applied: standing.charter == identity.charter
                 && standing.charter.accepts(config.node, &identity.key.public()),
             gossip,
             followed: standing.log.serial(),
-            standing,
+            standing: standing.into(),
             key: identity.key,
             addresses: identity.addresses,
             started_with: config.clone(),
@@ -96,10 +110,10 @@ impl Unstarted {
             on_informed: None,
             complaints: handle.complaints.clone(),
             reach: handle.reach.clone(),
+            may_be_forked: handle.may_be_forked.clone(),
         };
         input::refuse_pipes();
         reloader.settle();
-        let is_relay = config.node.is_relay();
         thread::Builder::new().name("reload".into()).spawn(move || {
             // A roll call or a change reaches all relays at once. Where they share cores, the stream comes first.
             is_relay.then(|| rustix::process::nice(RELAY_NICENESS).ok());
@@ -116,6 +130,7 @@ pub struct Handle {
     waker: Arc<mio::Waker>,
     complaints: Arc<Complaints>,
     reach: Arc<Reach>,
+    may_be_forked: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -147,6 +162,11 @@ impl Handle {
     /// Why an endpoint that has been restored still waits, if so. It does not block.
     pub fn doubt(&self) -> Option<String> {
         self.complaint(IS_COPY)
+    }
+
+    /// See [`Standing::may_be_forked`]. It does not block.
+    pub fn may_be_forked(&self) -> bool {
+        self.may_be_forked.load(Relaxed)
     }
 
     fn complaint(&self, what: &str) -> Option<String> {
@@ -185,7 +205,7 @@ impl Handle {
 pub(crate) struct Reloader {
     pub gossip: Gossip,
     /// The newest, even if the node could not take it. Gossip follows it all the same, or no undoing could get here.
-    pub standing: Standing,
+    pub standing: Arc<Standing>,
     /// The one in use.
     pub key: SecretKey,
     addresses: BTreeMap<NodeId, SocketAddr>,
@@ -199,9 +219,15 @@ pub(crate) struct Reloader {
     /// In all places, and in any.
     is_stored: bool,
     has_copy: bool,
+    has_lasting_roster: bool,
     is_applied: bool,
+    /// This thread touches no disk itself. Each of these may be a mount of its own.
+    at_config: Errands,
+    at_keys: Errands,
+    at_copies: Errands,
     complaints: Arc<Complaints>,
     reach: Arc<Reach>,
+    may_be_forked: Arc<AtomicBool>,
 }
 
 impl Reloader {
@@ -231,7 +257,8 @@ impl Reloader {
             }
             if now >= retry_at && self.needs_retries() {
                 retry_at = now + RETRY_GAP;
-                self.is_stored = self.is_stored && published::is_stored(&self.started_with, &self.standing.charter);
+                let is_there = |config: &_, it: &Standing| Ok(published::is_stored(config, &it.charter));
+                self.is_stored = self.is_stored && self.with_copies(is_there).unwrap_or(false);
                 self.settle();
             }
             self.tell_if_informed();
@@ -260,7 +287,11 @@ impl Reloader {
             let (count, first) = (awaited.len(), awaited.iter().take(NAMES_LOGGED_MAX).join(" "));
             tracing::info!(count, first, "goes on without the membership log of some neighbours, and keeps asking");
         }
-        original::note(&self.started_with, &self.standing.charter);
+        self.with_copies(|config, standing| {
+            original::note(config, &standing.charter);
+            Ok(())
+        })
+        .ok();
         then();
     }
 
@@ -291,7 +322,7 @@ impl Reloader {
 
     /// A fork cannot be taken, but the root has signed it all the same. What it has withdrawn may be a thief's.
     fn has_refused_a_retirement(&self) -> bool {
-        let Standing { charter, log, .. } = &self.standing;
+        let Standing { charter, log, .. } = &*self.standing;
         let refused = Some(self.gossip.log()).filter(|heard| heard.serial() > log.serial());
         let withdrawn = refused.and_then(|it| it.lineage().ok()).unwrap_or_default().withdrawn;
         let far_end = if self.config.node.end() == NodeId::SENDER { NodeId::RECEIVER } else { NodeId::SENDER };
@@ -323,42 +354,64 @@ impl Reloader {
             let (serial, key) = (self.serial(), self.key.public().signing);
             self.is_applied.then(|| tracing::info!(serial, %key, "took a published change"));
         }
+        self.may_be_forked.store(self.standing.may_be_forked(), Relaxed);
         self.tell_gossip();
     }
 
     fn adopt(&mut self, next: Standing) {
         self.is_applied &= next.charter == self.standing.charter;
-        (self.addresses, self.standing, self.is_stored) = (self.config.addresses(&next.charter), next, false);
+        (self.addresses, self.standing, self.is_stored) = (self.config.addresses(&next.charter), next.into(), false);
     }
 
     fn store(&mut self) {
-        let (config, Standing { charter, log, .. }) = (&self.started_with, &self.standing);
-        let had_roster = self.has_lasting_roster();
-        let stored = match log.serial() {
-            // Only a published change needs that folder.
-            0 => vec![published::begin(config, charter).or(Ok(()))],
-            _ => published::store(config, charter, log),
-        };
-        issue_notes::write(config, &self.standing);
-        self.is_applied &= had_roster || !self.has_lasting_roster();
-        self.has_copy = stored.iter().any(Result::is_ok);
+        let outcome = self.with_copies(|config, standing @ Standing { charter, log, .. }| {
+            let had_roster = has_lasting_roster(config, standing);
+            let stored = match log.serial() {
+                // Only a published change needs that folder.
+                0 => vec![published::begin(config, charter).or(Ok(()))],
+                _ => published::store(config, charter, log),
+            };
+            issue_notes::write(config, standing);
+            Ok((stored, had_roster, has_lasting_roster(config, standing)))
+        });
+        let (stored, had_roster, has_roster) = outcome.unwrap_or_else(|error| (vec![Err(error)], false, false));
+        self.is_applied &= had_roster || !has_roster;
+        (self.has_copy, self.has_lasting_roster) = (stored.iter().any(Result::is_ok), has_roster);
         self.is_stored = self.complain("lacks a copy of the membership log", stored.into_iter().collect());
     }
 
-    /// A member is given only a roster that would outlast its data folder.
-    fn has_lasting_roster(&self) -> bool {
-        let Standing { installed, charter, .. } = &self.standing;
-        let lasting = || published::read_group(&self.started_with, installed.clone());
-        !charter.is_group(charter.node)
-            || !charter.is_derived()
-            || lasting().is_ok_and(|roster| roster.seats == charter_file::seats(charter))
+    fn with_copies<T: Send + 'static>(&self, job: fn(&Config, &Standing) -> Result<T>) -> Result<T> {
+        let (config, standing) = (self.started_with.clone(), self.standing.clone());
+        self.at_copies.run(move || job(&config, &standing))
+    }
+
+    fn with_keys<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&Config, &Charter) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (config, standing) = (self.config.clone(), self.standing.clone());
+        self.at_keys.run(move || job(&config, &standing.charter))
+    }
+
+    /// Those that the charter accepts, of `own` and the ones that wait on the disk.
+    fn held(&self, own: SecretKey) -> Vec<SecretKey> {
+        let (node, charter, public) = (self.config.node, &self.standing.charter, own.public());
+        let in_hand = Vec::from_iter(charter.accepts(node, &public).then(|| own.clone()));
+        if charter.accepted_keys(node).all(|keys| *keys == public) {
+            return in_hand;
+        }
+        self.with_keys(|config, charter| Ok(next_key::held(config, charter, own))).unwrap_or(in_hand)
+    }
+
+    fn read_key(&self) -> Result<SecretKey> {
+        self.with_keys(|config, _| key_file::read_secret(&config.key))
     }
 
     /// A node that lacks its key takes the charter all the same. An endpoint then serves nobody.
     fn apply_charter(&mut self) -> Result<()> {
         let (config, charter) = (&self.config, &self.standing.charter);
-        let first_held = |key| next_key::held(config, charter, key).into_iter().next();
-        let held = first_held(self.key.clone()).or_else(|| first_held(key_file::read_secret(&config.key).ok()?));
+        let first_held = |key| self.held(key).into_iter().next();
+        let held = first_held(self.key.clone()).or_else(|| first_held(self.read_key().ok()?));
         let key = held.clone().unwrap_or_else(|| self.key.clone());
         let identity = Identity { charter: charter.clone(), key: key.clone(), addresses: self.addresses.clone() };
         let applied = (self.apply)(config, identity);
@@ -368,16 +421,24 @@ impl Reloader {
             key_notes::pass_on(&self.started_with, charter, &key);
             self.key = key;
         }
-        ensure!(held.is_some(), next_key::explain_lack(config, charter));
+        if held.is_none() {
+            bail!(self.with_keys(|config, charter| Ok(next_key::explain_lack(config, charter)))?);
+        }
         applied
     }
 
     fn reload(&mut self) -> Result<()> {
-        let loaded = self.config.reload();
+        let mut config = self.config.clone();
+        let reread = self.at_config.run(move || Ok((config.reload(), config)));
+        let loaded = reread.and_then(|(loaded, config)| {
+            self.config = config;
+            loaded
+        });
         let read = self.read_identity();
         let applied = self.apply_charter();
         // `scree install` has removed the sign, but only now is its charter in force.
-        if read.is_ok() && !original::is_copy(&self.started_with, &self.standing.charter) {
+        let is_copy = |config: &_, it: &Standing| Ok(original::is_copy(config, &it.charter));
+        if read.is_ok() && matches!(self.with_copies(is_copy), Ok(false)) {
             self.vouch();
         }
         self.is_applied.then(|| self.complain(CANNOT_APPLY, Ok(())));
@@ -393,19 +454,21 @@ impl Reloader {
 
     /// A charter holds even if the key that goes with it cannot be read.
     fn read_identity(&mut self) -> Result<()> {
-        let next = self.config.installed_charter().and_then(|installed| self.standing.with_installed(installed));
+        let installed = self.with_keys(|config, _| config.installed_charter());
+        let next = installed.and_then(|installed| self.standing.with_installed(installed));
         self.adopt(next.context("kept its charter")?);
         self.store();
-        self.key = self.config.identity_under(&self.standing, key_file::read_secret(&self.config.key)?)?.key;
+        let (config, standing, key) = (self.config.clone(), self.standing.clone(), self.read_key()?);
+        self.key = self.at_copies.run(move || config.identity_under(&standing, key))?.key;
         Ok(())
     }
 
     /// A node confirms only the log that it runs under, and an endpoint nothing that a restart would undo.
     fn tell_gossip(&mut self) {
-        let Standing { charter, log, .. } = &self.standing;
-        let lasts = self.config.node.is_relay() || self.has_copy && (self.is_stored || self.has_lasting_roster());
+        let Standing { charter, log, .. } = &*self.standing;
+        let lasts = self.config.node.is_relay() || self.has_copy && (self.is_stored || self.has_lasting_roster);
         let confirms = self.is_applied && lasts && log == self.gossip.log();
-        let keys = confirms.then(|| next_key::held(&self.config, charter, self.key.clone()));
+        let keys = confirms.then(|| self.held(self.key.clone()));
         self.gossip.reload(charter, keys.unwrap_or_default());
     }
 
@@ -433,4 +496,12 @@ impl Reloader {
             tracing::warn!("{expiry}; the node goes on, but wants one from `scree member renew`");
         }
     }
+}
+
+/// A member is given only a roster that would outlast its data folder.
+fn has_lasting_roster(config: &Config, Standing { installed, charter, .. }: &Standing) -> bool {
+    let lasting = || published::read_group(config, installed.clone());
+    !charter.is_group(charter.node)
+        || !charter.is_derived()
+        || lasting().is_ok_and(|roster| roster.seats == charter_file::seats(charter))
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use scree_base::{ChangeLog, Charter, Issue, Lineage, Verified, decode};
 use scree_group::Roster;
 
-use crate::charter_file::{self, CharterFile};
+use crate::charter_file::{self, CharterFile, FOUNDING_SERIAL};
 use crate::undigested;
 
 pub(crate) const RESTATE_ADVICE: &str = "If the offline CA has come from a backup, see `scree member restate --help`";
@@ -91,6 +91,12 @@ impl Standing {
         } else {
             installed.group().map(Some).context("the charter lacks the signed list of its group's members")
         }
+    }
+
+    /// Whether an endpoint's newest issue has no digest. It may then be of a fork that has brought a withdrawn key back,
+    /// since a sound `undo` has the same bytes.
+    pub fn may_be_forked(&self) -> bool {
+        self.lineage.head().is_some_and(|head| head.digest.is_none() && head.serial > FOUNDING_SERIAL)
     }
 
     fn is_agreed(&self) -> bool {

@@ -80,6 +80,8 @@ impl StreamConfig {
             .with_context(|| format!("{path} is no declaration ({})", input::BINARY))?;
         let declaration = body.0.verify(root).with_context(|| format!("the root key has not signed {path}"))?;
         ensure!(declaration.name == name, "{path} declares {}, and not {name}", declaration.name);
+        // It has the key of the stream's statuses.
+        input::ensure_private(&self.declaration)?;
         Ok(StreamFile { declaration, status_key: body.1 })
     }
 }

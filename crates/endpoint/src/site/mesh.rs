@@ -7,6 +7,7 @@ use scree_carrier::{Carrier, Delivery, Input};
 use scree_mesh::MeshEndpoint;
 use scree_mesh::endpoint::Sealing;
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
+use scree_node::process::Lookout;
 use scree_node::{Config, reload};
 
 use super::case_post::CasePost;
@@ -57,8 +58,10 @@ pub fn run(
     hosted: &Hosted,
 ) -> Result<()> {
     let mut inputs: [Vec<Input>; scree_stream::STREAMS_MAX] = Default::default();
+    let mut lookout = Lookout::start();
     mesh.hold().context("the mesh loop failed")?;
     mesh.run(|mesh_endpoint, _| {
+        lookout.check();
         hosted.note_lead(mesh_endpoint.is_leading());
         while let Some(event) = mesh_endpoint.poll_event() {
             match carrier.sort(event) {

@@ -47,6 +47,8 @@ pub enum Gossip {
     Informed(Trust),
     /// From the member that leads the site, to another that leads one of its further streams.
     Claim,
+    /// See [`Vetting::is_group_admitted`].
+    Admitted,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

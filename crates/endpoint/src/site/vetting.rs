@@ -28,6 +28,8 @@ pub struct Vetting {
     pub is_informed: bool,
     /// So has a leader, which has then admitted the other end.
     pub is_group_informed: bool,
+    /// The other end has admitted a leader of this group, by the word of a process that still runs or that has told one.
+    pub is_group_admitted: bool,
 }
 
 impl Trust {

@@ -31,7 +31,9 @@ impl<R: Role> Watch<R> {
         behind
             .into_iter()
             .chain(doubt)
+            .chain(self.awaited_restart())
             .chain(others)
+            .chain(self.unproven())
             .chain(self.unreachable())
             .chain(unanswered(unanswered_since))
             .chain(unlisted)
@@ -40,6 +42,20 @@ impl<R: Role> Watch<R> {
 
     pub fn hears_far_end(&self) -> bool {
         self.samples().survey.as_deref().is_some_and(is_heard)
+    }
+
+    /// One that has a session goes on alone, as in a planned growth.
+    fn awaited_restart(&self) -> Option<Finding> {
+        let words = "This end has become a group, which this machine joins only at its next start. Restart it.";
+        let is_left_out = self.papers.awaits_restart() && !(self.lead.borrow().is_running && self.hears_far_end());
+        is_left_out.then(|| critical("restart_needed", words.to_owned()))
+    }
+
+    fn unproven(&self) -> Option<Finding> {
+        let words = "The newest membership change was signed by 0.4.0 or earlier. If the offline CA had come from a \
+                     backup by then, a withdrawn key may count here. Give both ends' `/membership` to `scree member \
+                     restate --published`, check the ends' keys, and publish.";
+        self.reloader.may_be_forked().then(|| warning("membership_unproven", words.to_owned()))
     }
 
     fn unreachable(&self) -> Option<Finding> {

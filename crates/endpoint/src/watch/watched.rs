@@ -68,12 +68,13 @@ impl<R: Role> Watched for Watch<R> {
         self.peers.is_some() && (!self.leads() || self.papers.known.names().contains(stream) || is_known())
     }
 
-    /// A lone end that is retired, or has been restored beside its group, never catches up, and must draw no clients.
+    /// An end that is retired, or a lone one that has been restored beside its group, never catches up, and must draw no clients.
     fn claim(&self) -> Claim {
         let (is_group, lead) = (self.papers.charter().is_group(self.node), *self.lead.borrow());
         match lead.term {
             Some(0) if is_group && !lead.is_running => Claim::Follows,
             Some(0) if !is_group && !lead.is_admitted => Claim::LastResort,
+            Some(_) if self.peers.as_ref().is_some_and(|it| !it.vetting().is_group_admitted) => Claim::LastResort,
             Some(_) => Claim::Leads,
             None => Claim::Follows,
         }

@@ -2,17 +2,17 @@
 
 mod advice;
 mod log;
+mod restart;
+mod resumption;
 
 use std::io::Read;
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
+use std::thread;
 use std::time::Duration;
-use std::{env, thread};
 
-use anyhow::{Error, Result};
+use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 
@@ -20,6 +20,8 @@ pub use self::advice::{advice_for, dedicate_thread};
 pub use self::log::{
     await_log, flush as flush_log, is_log_behind, last_words, log_to_stderr, printable, say, write_in_background,
 };
+pub use self::restart::start_again;
+pub use self::resumption::Lookout;
 
 /// Gets a byte for each SIGHUP from the very start, so that none is lost while a node is still reading its files.
 static HANGUPS: OnceLock<UnixStream> = OnceLock::new();
@@ -74,14 +76,6 @@ pub fn before_termination(patience: Duration, farewell: impl FnOnce() + Send + '
 pub fn raise_file_limit() -> Result<()> {
     let files = getrlimit(Resource::Nofile);
     Ok(setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?)
-}
-
-/// Ends as by a kill, and runs the same command in the same process. Returns only if that fails.
-pub fn start_again() -> Error {
-    log::flush();
-    // A program whose file has been replaced has only that name left.
-    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into());
-    Error::new(Command::new(program).args(env::args_os().skip(1)).exec()).context("cannot start again")
 }
 
 /// Readable after a SIGHUP, if the process has been prepared.

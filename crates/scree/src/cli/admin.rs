@@ -265,6 +265,7 @@ impl Admin {
                     "it does not answer in plain HTTP. Is it the admin address? If it has TLS, add --ca, --cert and --key"
                 )
             }
+            Err(ureq::Error::Io(error)) => return Err(ureq::Error::Io(scree_api::explain_expiry(error)).into()),
             response => response?,
         };
         let body = response.body_mut().with_config().limit(ANSWER_BYTES_MAX).lossy_utf8(true).read_to_string()?;

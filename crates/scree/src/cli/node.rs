@@ -10,6 +10,7 @@ use scree_net::{Dual, EventLoop, Identity, Network, Tcp, TransportKind, Udp};
 use scree_node::Config;
 use scree_node::courier::{Courier, Direct};
 use scree_node::membership::serials;
+use scree_node::process::Lookout;
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -97,5 +98,6 @@ fn serve_relay(config: &Config, network: impl Network, courier: Courier, identit
         handle.reload(identity, Relay::reload);
         Ok(())
     })?;
-    mesh.run(|_, _| {}).context("the mesh loop failed")
+    let mut lookout = Lookout::start();
+    mesh.run(|_, _| lookout.check()).context("the mesh loop failed")
 }

@@ -4,11 +4,13 @@ use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::{fs, thread};
 
+use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
-use scree_base::{NodeId, Position};
+use scree_base::{NodeId, Position, encode};
 use scree_mesh::fleet::tuning::SILENCE_WAIT;
 use scree_mesh::fleet::{Message, Summary};
-use scree_node::membership::OfflineCa;
+use scree_node::charter_file;
+use scree_node::membership::{OfflineCa, Roster};
 
 use crate::access::{client, guarded_mesh};
 use crate::groups::{RECEIVERS, SENDERS};
@@ -186,6 +188,32 @@ fn a_bad_file_delays_no_withdrawal_and_no_revocation() {
     wait_until("it is turned away", || mesh.log("sender").contains("is revoked"));
 }
 
+/// To open a pipe that has no writer hangs as a mount does.
+#[test]
+fn nor_does_an_anchor_that_hangs() {
+    let mut mesh = guarded_mesh();
+    open_office(&mesh);
+    mesh.start_all();
+    let operator = client(&mesh, "operator", "--admin");
+    let serial = mesh.succeed("access issue stolen --dir pki --submit *", "")["serial ".len()..].trim().to_owned();
+    let send = format!("send {}", operator.replace("operator", "stolen"));
+    mesh.succeed(&send, "first\n");
+    member(&mesh, "renew");
+    publish_to_all(&mesh, &operator);
+    let copy = mesh.path(&file_in(&mesh, "sender/config.anchor", "membership-"));
+    mkfifoat(CWD, mesh.path("pipe"), Mode::RWXU).unwrap();
+    fs::rename(mesh.path("pipe"), copy).unwrap();
+
+    mesh.configure("sender", |config| config.endpoint.as_mut().unwrap().tls.as_mut().unwrap().revoked.push(serial));
+    mesh.hang_up("sender", "the reload has failed in part");
+    mesh.fail(&format!("{send} --patience 1"), "second\n", "");
+    wait_until("it is turned away", || mesh.log("sender").contains("is revoked"));
+
+    member(&mesh, "remove r0");
+    mesh.run(&publish(&mesh, "receiver", &format!("--force --wait 0 {operator}")), "");
+    wait_until("it takes that too", || mesh.log("sender").matches("took a published change").count() == 2);
+}
+
 #[test]
 fn nor_does_a_mistake_elsewhere_in_the_config_that_revokes() {
     let mut mesh = guarded_mesh();
@@ -203,6 +231,45 @@ fn nor_does_a_mistake_elsewhere_in_the_config_that_revokes() {
         mesh.fail(&format!("{send} --patience 1"), "second\n", "");
     }
     mesh.succeed(&format!("send {}", client(&mesh, "plant", "--submit *")), "third\n");
+}
+
+#[test]
+fn an_endpoint_warns_of_a_charter_without_a_digest_until_that_is_restated() {
+    let mut mesh = enrolled_mesh("tcp");
+    mesh.succeed("send", "first\n");
+    member(&mesh, "renew");
+    // As 0.4.0 leaves the offline CA and the charter.
+    let roster = OfflineCa::open(&mesh.path("office")).unwrap().roster;
+    let roster = serde_json::to_vec(&Roster { lineage: Default::default(), ..roster }).unwrap();
+    ["office/roster.json", "office/history/2.json"].iter().for_each(|it| fs::write(mesh.path(it), &roster).unwrap());
+    fs::remove_file(mesh.path("office/membership")).unwrap();
+    let charter = charter_file::read(&mesh.path("office/receiver/charter"), &mesh.path("office/root.pub")).unwrap();
+    mesh.kill("receiver");
+    fs::write(mesh.path("receiver/charter"), [b"scree charter 1\n", &encode(charter.signed())[..]].concat()).unwrap();
+    mesh.start("receiver");
+    let warns = |mesh: &Mesh| mesh.get("receiver", "/status").1.contains("membership_unproven");
+    wait_until("it warns", || warns(&mesh));
+    mesh.succeed("send", "second\n");
+
+    fs::write(mesh.path("had"), mesh.get_bytes("receiver", "/membership").1).unwrap();
+    member(&mesh, "restate --published had");
+    publish_to_all(&mesh, "");
+    wait_until("that is over", || !warns(&mesh));
+}
+
+#[test]
+fn a_group_draws_no_client_until_it_has_been_admitted_and_then_also_while_the_far_end_is_away() {
+    let mut mesh = Mesh::init_with_members(3);
+    let drawing = |mesh: &Mesh, members: &[&str]| members.iter().filter(|it| mesh.get(it, "/leaderz").0 == 200).count();
+    SENDERS.into_iter().for_each(|member| mesh.start(member));
+    wait_until("one leads", || SENDERS.iter().any(|member| mesh.log(member).contains("leading")));
+    assert_eq!(drawing(&mesh, &SENDERS), 0);
+
+    ["r0", "r1", "r2", "r3"].into_iter().chain(RECEIVERS).for_each(|node| mesh.start(node));
+    mesh.succeed("send", "first\n");
+    let [leader, followers @ ..] = mesh.await_whole(SENDERS);
+    RECEIVERS.into_iter().chain([leader]).for_each(|member| mesh.kill(member));
+    wait_until("its successor draws them", || drawing(&mesh, &followers) == 1);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::fs;
 use itertools::Itertools;
 
 use super::site::{OLD_MESSAGES, Site, above};
-use crate::mesh::lines;
+use crate::mesh::{lines, wait_until};
 
 const ENDS: [[&str; 5]; 2] = [
     ["sender", "sender.1", "sender.2", "sender.3", "sender.4"],
@@ -47,6 +47,26 @@ fn a_machine_that_was_once_the_lone_end_takes_the_first_seat_again() {
         site.mesh.succeed(&format!("read --at {}", ENDS[1][..3].iter().map(|it| site.mesh.api(it)).join(",")), "")
             == lines(1..=OLD_MESSAGES)
     );
+}
+
+#[test]
+fn a_machine_that_is_restored_from_before_the_growth_asks_for_its_restart() {
+    let (mut site, end @ [first, ..]) = (prepare(1), ENDS[1]);
+    site.start();
+    let [folder, image] = [first, "image"].map(|name| site.mesh.path(name));
+    site.stop(first);
+    site.mesh.copy_folder(&folder, &image);
+    site.mesh.start(first);
+    site.await_ok();
+    add_two(&mut site, end, 1);
+
+    site.stop(first);
+    fs::remove_dir_all(&folder).and_then(|()| fs::rename(&image, &folder)).unwrap();
+    site.mesh.start(first);
+    wait_until("it asks", || site.mesh.status(first)["findings"][0]["reason"] == "restart_needed");
+    site.stop(first);
+    site.mesh.spawn(first);
+    site.await_ok();
 }
 
 /// As soon as the status is good, all the machines that were there before lose their disks.

@@ -59,6 +59,17 @@ fn a_stream_without_its_declaration_holds_up_no_other() {
     assert!(mesh.await_findings("sender", &["stream_not_open"]).1.contains("history.stream"));
 }
 
+#[test]
+fn nor_does_one_whose_file_others_can_read_and_which_therefore_stays_closed() {
+    let mut mesh = init();
+    let open_to_all = std::os::unix::fs::PermissionsExt::from_mode(0o644);
+    fs::set_permissions(mesh.path("sender/history.stream"), open_to_all).unwrap();
+    mesh.fail("check --config sender/config.toml", "", "chmod 600");
+    mesh.start_all();
+    save(&mesh, "receiver", "results", 1);
+    assert!(mesh.await_findings("sender", &["stream_not_open"]).1.contains("chmod 600"));
+}
+
 /// Such a stop makes `main` leave the mesh.
 #[test]
 fn a_stream_that_has_lost_its_anchor_stops_alone_and_is_reinstated_by_name() {
