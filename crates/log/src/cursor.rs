@@ -44,6 +44,20 @@ impl Log {
             Ok(found.map(|record| record.span.first - 1))
         })
     }
+
+    /// Reads one segment from the device, whichever others hold its positions, and notes what it lacks.
+    pub(crate) fn read_through(&self, segment: &Segment) -> io::Result<()> {
+        let mut cursor = Cursor::uncached(self, segment.id.first);
+        while cursor.position <= segment.last {
+            let found = cursor.scan(segment)?.map(|entry| entry.record.span);
+            let lacked = Span::new(cursor.position, found.map_or(segment.last, |it| segment.last.min(it.first - 1)));
+            if !lacked.is_empty() {
+                self.index().note_damage(segment.id, lacked, cursor.was_scan_blind);
+            }
+            cursor.position = found.map_or(segment.last, |it| it.last) + 1;
+        }
+        Ok(())
+    }
 }
 
 impl Cursor {
@@ -238,6 +252,11 @@ impl Cursor {
                 Some(span) if span.last < self.position => intact_until = scanner.offset(),
                 _ => {
                     self.was_scan_blind = scanner.blind_until() > intact_until;
+                    // Rot in a marker after the last record costs no record, but uses up some of the parity.
+                    let is_last = entry.as_ref().is_some_and(|it| it.record.span.last == segment.last);
+                    if is_last && segment.has_parity && !self.uses_cache {
+                        scanner.next(segment.bytes)?;
+                    }
                     return Ok(entry);
                 }
             }
