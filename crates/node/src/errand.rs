@@ -1,5 +1,6 @@
 //! Work on a mount that may hang, for a thread that must not.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
@@ -15,14 +16,13 @@ pub struct Errands {
     place: String,
     /// `None` if jobs run on the caller's own thread.
     patience: Option<Duration>,
-    /// A job has a copy of the inner one for as long as it runs.
-    running: Arc<Arc<()>>,
+    is_busy: Arc<AtomicBool>,
 }
 
 impl Errands {
     /// `place` is for the error.
     pub fn at(place: impl Into<String>) -> Errands {
-        Errands { place: place.into(), patience: Some(MOUNT_WAIT_MAX), running: Arc::default() }
+        Errands { place: place.into(), patience: Some(MOUNT_WAIT_MAX), is_busy: Arc::default() }
     }
 
     /// For a caller that has nothing more urgent to do.
@@ -33,15 +33,16 @@ impl Errands {
     pub fn run<T: Send + 'static>(&self, job: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let Some(patience) = self.patience else { return job() };
         let hangs = || anyhow!("cannot use {}: its file system does not answer", self.place);
-        if Arc::strong_count(&*self.running) > 1 {
+        if self.is_busy.swap(true, SeqCst) {
             return Err(hangs());
         }
-        let ((done, outcome), running) = (mpsc::channel(), Arc::clone(&*self.running));
-        thread::Builder::new().name("errand".into()).spawn(move || {
+        let ((done, outcome), is_busy) = (mpsc::channel(), self.is_busy.clone());
+        let begun = thread::Builder::new().name("errand".into()).spawn(move || {
             let outcome = job();
-            drop(running);
+            is_busy.store(false, SeqCst);
             done.send(outcome).ok()
-        })?;
+        });
+        begun.inspect_err(|_| self.is_busy.store(false, SeqCst))?;
         outcome.recv_timeout(patience).map_err(|_| hangs())?
     }
 }
