@@ -2,6 +2,7 @@
 
 import json
 import re
+import time
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from itertools import count
@@ -24,7 +25,7 @@ def lists_all(admin: str, cases: list[str]) -> bool:
     return all(case in listed for case in cases)
 
 
-def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: ExitStack, folder: Path) -> None:
+def convict_without_mains_folders(stack: ExitStack, folder: Path) -> tuple[Mesh, list[str]]:
     routes = [["sender", relay, "receiver"] for relay in RELAYS]
     mesh = Mesh(stack, folder, routes, 1000, streams={"history": {"from": "sender", "class": "live"}})
     site, table = folder / "mesh/sender", "[endpoint.streams.history]\n"
@@ -47,8 +48,43 @@ def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: E
         mesh.inject("corrupt", relays=RELAYS, **{"as": {"kind": "cook", "one_in": 20}})
         eventually(lambda: [producer.send(bytes(1000)) for _ in range(50)] and convicted())
         mesh.inject("heal", relays=RELAYS)
-    cases = convicted()
+    return mesh, convicted()
+
+
+def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: ExitStack, folder: Path) -> None:
+    mesh, cases = convict_without_mains_folders(stack, folder)
     eventually(lambda: lists_all(mesh.receiver_admin, cases))
+
+
+def test_it_also_outlasts_a_crash_while_the_receiver_is_away(stack: ExitStack, folder: Path) -> None:
+    (mesh, cases), site = convict_without_mains_folders(stack, folder), folder / "mesh/sender"
+    mesh.inject("kill", nodes=["receiver"])
+    eventually(lambda: any(it.stat().st_size > 0 for it in site.glob("history-anchor/cases/*")))
+    mesh.inject("kill", nodes=["sender"])
+    (site / "data").unlink()
+    (site / "away").rename(site / "data")
+    mesh.inject("start", nodes=["sender"], disk="kept")
+    eventually(lambda: any(lists_all(mesh.sender_admin, [case]) for case in cases))
+
+
+def test_a_conviction_is_no_finding_and_is_listed_only_once_the_receiver_has_it(stack: ExitStack, folder: Path) -> None:
+    mesh = Mesh(stack, folder, [["sender", relay, "receiver"] for relay in RELAYS], 1000)
+    mesh.await_findings()
+    overdue_at = time.monotonic() + 15
+
+    def is_listed() -> bool:
+        for _ in range(50):
+            producer.send(bytes(1000))
+        cases = [case["evidence"] for case in json.loads(fetch(f"{mesh.sender_admin}/exclusions"))]
+        is_copied = lists_all(mesh.receiver_admin, cases)
+        warns = "evidence_uncopied" in fetch(f"{mesh.sender_admin}/status")
+        assert (is_copied and not warns) or time.monotonic() >= overdue_at
+        return bool(cases) and is_copied
+
+    with scree.Producer(mesh.sender_api, "desk") as producer:
+        mesh.inject("corrupt", relays=RELAYS, **{"as": {"kind": "cook", "one_in": 20}})
+        eventually(is_listed)
+        mesh.inject("heal", relays=RELAYS)
 
 
 @pytest.mark.parametrize(("does_it_cross", "code", "words"), [(True, 0, "convicted after"), (False, 1, "may lack")])

@@ -19,6 +19,7 @@ use crate::courier::Courier;
 use crate::errand::Errands;
 use crate::expiry::{DAY_S, Expiry};
 use crate::key_file::NodeKey;
+use crate::reload_answer::Asker;
 use crate::{
     Config, Standing, charter_file, input, issue_notes, key_file, key_notes, next_key, original, process, published,
 };
@@ -247,8 +248,12 @@ impl Reloader {
             called.try_iter().for_each(|call| call(&mut self));
             if process::take_hangup() {
                 warn_at = now;
-                if let Err(error) = self.reload() {
+                let (asker, reloaded) = (Asker::find(), self.reload());
+                if let Err(error) = &reloaded {
                     tracing::error!(serial = self.serial(), "the reload has failed in part: {error:#}");
+                }
+                if let Some(asker) = asker {
+                    asker.answer(&self.config.path, reloaded, &self.config.changes_needing_restart(&self.started_with));
                 }
             }
             if now >= warn_at {
@@ -418,7 +423,13 @@ impl Reloader {
         let is_taken = applied.as_ref().err().is_none_or(|error| error.is::<Aside>());
         self.is_applied = is_taken && held.is_some();
         if is_taken {
-            key_notes::pass_on(&self.started_with, charter, &key);
+            // Each on a thread of its own, so that a disk that hangs holds up no withdrawal.
+            for stream in
+                self.started_with.configured_streams().into_iter().filter(|_| key.public() != self.key.public())
+            {
+                let (charter, key) = (charter.clone(), key.clone());
+                std::thread::Builder::new().spawn(move || key_notes::pass_on(&stream, &charter, &key)).ok();
+            }
             self.key = key;
         }
         if held.is_none() {

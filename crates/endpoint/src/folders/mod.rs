@@ -2,6 +2,10 @@
 
 pub mod data;
 pub mod flush;
+pub mod former_anchor;
+pub mod growth;
+pub mod hung;
+mod mounts;
 pub mod rehearsal;
 mod rings;
 pub mod room;
