@@ -1,5 +1,7 @@
 """Endpoints whose clocks are wrong."""
 
+import os
+import re
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -61,13 +63,23 @@ def test_a_node_whose_clock_leaps_as_after_a_snapshot_starts_again_but_not_at_ev
 ) -> None:
     mesh, clock, leaps = PlainMesh(folder), folder / "clock.so", folder / "leaps"
     subprocess.run(["cc", "-shared", "-fPIC", f'-DLEAPS="{leaps}"', "-xc", "-", "-o", clock], input=LEAPING, check=True)
+    leaps.touch()
     for other in {"sender", "r0", "receiver"} - {node}:
         mesh.start(stack, other)
     with monkeypatch.context() as patch:
         patch.setenv("LD_PRELOAD", str(clock))
         mesh.start(stack, node)
-    for number, restarts in enumerate([0, 1, 1]):
-        leaps.write_text("x" * number)
-        subprocess.run([PROGRAMS / "scree", "send", "--to", mesh.sender_api], input=b"%d\n" % number, check=True)
-        assert mesh.path(node, "log").read_text().count("as after a snapshot") == restarts
+
+    def starts() -> int:
+        return len(re.findall('"(serving|relaying)"', mesh.path(node, "log").read_text()))
+
+    def send_after(minutes: int, due_starts: int) -> None:
+        os.truncate(leaps, minutes)
+        eventually(lambda: starts() == due_starts)
+        eventually(lambda: run_scree("status", "--at", mesh.sender_admin).returncode == 0)
+        subprocess.run([PROGRAMS / "scree", "send", "--to", mesh.sender_api], input=b"%d\n" % minutes, check=True)
+        assert starts() == due_starts
+
+    for minutes, due_starts in enumerate([1, 2, 2]):
+        send_after(minutes, due_starts)
     assert run_scree("read", "--at", mesh.receiver_api).stdout == "0\n1\n2\n"
