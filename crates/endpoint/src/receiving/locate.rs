@@ -20,7 +20,7 @@ const STEP_BYTES: usize = 256 << 10;
 /// At positions that have yet to be backfilled, without any change of the horizon.
 const HOLE_WAIT_MAX: Duration = Duration::from_secs(10);
 const UNKNOWN_END: &str = "the receiver was away or catching up when this reader began, and cannot tell which messages \
-    have come since; begin at a time or a position, or start the reader again to pass over all that is there";
+    have come since; begin at a past time or a position, or start the reader again to pass over all that is there";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Start {
@@ -80,6 +80,21 @@ impl Beginning {
         let is_later = past.is_before_term && end > 0 && call.off_thread(accepted).await? > Some(self.unix_us);
         Ok((!is_later).then_some(end))
     }
+
+    /// Whether all that is pruned is older, although the receiver did not know of it then. Only the times tell that.
+    async fn follows_pruning(
+        self,
+        call: &Call,
+        kept: &Horizon,
+        horizons: watch::Receiver<Horizon>,
+        allow_behind: bool,
+    ) -> Result<bool, CallError> {
+        if kept.first_kept() > self.past(call)?.end.max(kept.saved_before) {
+            return Ok(false);
+        }
+        let oldest = search(call, kept, horizons, 0, allow_behind).await?;
+        Ok(oldest.is_some_and(|(_, accepted_unix_us)| accepted_unix_us <= Some(self.unix_us)))
+    }
 }
 
 /// It needs no sender.
@@ -106,17 +121,18 @@ pub async fn locate(service: &Service, rights: &Rights, request: Request) -> Res
     let found = match start {
         Start::Oldest => Some((horizon.first_kept(), None)),
         Start::Now => None,
-        Start::Time { unix_us } => {
-            search(&call, &horizon, horizons, unix_us, allow_behind).await?.or(Some((horizon.through + 1, None)))
-        }
+        Start::Time { unix_us } => search(&call, &horizon, horizons.clone(), unix_us, allow_behind).await?,
     };
     let past = beginning.past(&call)?;
+    let is_past_time = matches!(start, Start::Time { unix_us } if unix_us <= beginning.unix_us);
     let (position, accepted_unix_us) = match found {
-        Some(found) => found,
-        None => match beginning.end(&call, &horizon).await? {
-            Some(end) => (end + 1, None),
-            // Whichever the end was, the name's confirmation holds the reader back.
-            None if confirmed.is_some_and(|it| it <= past.lowest_end()) => (horizon.through + 1, None),
+        Some(found) if start == Start::Oldest || found.0 <= past.lowest_end() + 1 => found,
+        _ => match beginning.end(&call, &horizon).await? {
+            Some(end) => found.filter(|&(position, _)| position <= end + 1).unwrap_or((end + 1, None)),
+            // Whichever the end was, all that has come since is of a later time, or the confirmation holds the reader back.
+            None if is_past_time || confirmed.is_some_and(|it| it <= past.lowest_end()) => {
+                found.unwrap_or((horizon.through + 1, None))
+            }
             None => return Err(Cause::Refused.with(UNKNOWN_END)),
         },
     };
@@ -125,7 +141,10 @@ pub async fn locate(service: &Service, rights: &Rights, request: Request) -> Res
         _ => Location { position, accepted_unix_us, ..Location::default() },
     };
     let (first_kept, first_new) = (horizon.first_kept(), past.lowest_end() + 1);
-    if first_kept > first_new && !location.is_held_back {
+    if first_kept > first_new
+        && !location.is_held_back
+        && !beginning.follows_pruning(&call, &horizon, horizons, allow_behind).await?
+    {
         return Err(Cause::OutOfRange.with(format!(
             "position {first_new} may have come since this reader began, and is no longer kept; the stream can be \
              read from {first_kept}"
