@@ -189,6 +189,13 @@ impl Mesh {
         run(Command::new("cp").arg("-a").arg(self.dir.join(from)).arg(self.dir.join(to)))
     }
 
+    /// The same for a copy that is to pass for the original, as a snapshot of its disk would, and so waits for no neighbour.
+    pub fn snapshot(&self, from: &str, to: &str) -> Result<()> {
+        self.copy(from, to)?;
+        let [config, charter] = ["config.toml", "charter"].map(|name| self.path(to, name));
+        run(program("scree")?.arg("install").arg("--config").arg(config).arg("--charter").arg(charter))
+    }
+
     /// A new machine for a member, with no key or charter yet, an empty data folder and the config of a peer.
     /// Gives where it is to listen for relays, and for its peers.
     pub fn set_up_member(&self, member: &str, peer: &str) -> Result<[String; 2]> {

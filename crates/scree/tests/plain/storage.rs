@@ -234,6 +234,11 @@ fn a_fenced_sender_with_the_only_copy_mends_the_loss_once_it_is_restarted() {
     let (listen, endpoint, neighbours) = (spare.listen, spare.endpoint, [(NodeId::relay(0), nowhere)].into());
     clone.configure("sender", |config| *config = Config { listen, endpoint, neighbours, ..original });
     segments(&mesh, "receiver").into_iter().try_for_each(fs::remove_file).unwrap();
+    // On a copied anchor it would wait for the neighbour that it cannot reach.
+    clone.succeed(
+        &format!("install --config sender/config.toml --charter {}", mesh.path("sender/charter").display()),
+        "",
+    );
     clone.start("sender");
     clone.succeed("send", "third\n");
     mesh.fail("read", "", "are lost");

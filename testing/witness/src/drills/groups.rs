@@ -64,7 +64,7 @@ pub fn member_replaced(scene: &mut Scene) -> Result<()> {
         let (all, mut spare_api) = (members(end), spare_api(&mesh, end));
         for (member, peer) in all.iter().zip(all.iter().cycle().skip(1)) {
             mesh.kill(member)?;
-            mesh.copy(member, LEFT)?;
+            mesh.snapshot(member, LEFT)?;
             mesh.start(LEFT)?;
             let named = offline_ca.replace_member(member, &mesh.set_up_member(member, peer)?)?;
             mesh.configure(member, "endpoint.api", std::mem::replace(&mut spare_api, mesh.api(LEFT)))?;

@@ -91,7 +91,7 @@ pub fn site_lost(scene: &mut Scene) -> Result<()> {
             mesh.await_two_copies()?;
             doubt_disk(&clients, end, true);
             mesh.kill(end)?;
-            mesh.copy(end, LEFT)?;
+            mesh.snapshot(end, LEFT)?;
             mesh.configure(LEFT, "endpoint.api", &*api)?;
             mesh.configure(LEFT, "endpoint.admin", &*admin)?;
             if goes_back {

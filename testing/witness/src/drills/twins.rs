@@ -73,7 +73,7 @@ fn with_twin(scene: &mut Scene) -> Result<(Mesh, Arc<Clients>)> {
     let clients = scene.load(&mut mesh)?;
     clients.drain()?;
     mesh.kill_each(&[SENDER, "r2"])?;
-    mesh.copy(SENDER, TWIN)?;
+    mesh.snapshot(SENDER, TWIN)?;
     let mut addresses = ["listen", "endpoint.api", "endpoint.admin"].into_iter().zip(mesh.spare_addresses());
     addresses.try_for_each(|(key, address)| mesh.configure(TWIN, key, address))?;
     clients.note(Event::SenderDiskDoubted(true));
