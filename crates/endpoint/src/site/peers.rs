@@ -49,6 +49,8 @@ pub enum Gossip {
     Claim,
     /// It goes ahead of each profile of `main`. See [`Profile::access`].
     Access(NodeId, String),
+    /// See [`Vetting::is_group_admitted`].
+    Admitted,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
