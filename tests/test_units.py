@@ -96,6 +96,24 @@ def test_a_late_disk_is_waited_for_and_nothing_is_begun_beneath_it(site, late):
     assert site.read() == ["before", "after"]
 
 
+def test_so_is_one_in_a_table_that_only_root_may_read_and_that_names_it_through_a_link(site):
+    receiver = site.receiver
+    receiver.move_to_disk("data", DATA)
+    receiver.must("ln -s /var/lib /data; echo '/disks/data /data/scree/receiver xfs nofail 0 0' > /etc/fstab")
+    receiver.must(f"chmod 600 /etc/fstab; umount {DATA}; mv /disks/data /disks/away; systemctl daemon-reload")
+    receiver.must(f"systemctl start {RECEIVER}")
+    eventually(lambda: f"the disk for {DATA} is not mounted" in receiver.must(f"journalctl -u {RECEIVER}"))
+
+
+def test_the_unit_has_a_disk_mounted_that_nothing_else_asks_for(site):
+    receiver = site.receiver
+    receiver.move_to_disk("data", DATA)
+    receiver.must(f"echo '/disks/data {DATA} xfs noauto 0 0' > /etc/fstab; umount {DATA}; systemctl daemon-reload")
+    site.start()
+    assert site.send("open").returncode == 0
+    receiver.must(f"mountpoint {DATA}")
+
+
 def test_a_new_disk_is_taken_up_in_the_place_of_a_dead_one(site):
     receiver = site.receiver
     receiver.add_disk("new")

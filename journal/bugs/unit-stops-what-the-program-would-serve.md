@@ -12,3 +12,7 @@ usual folders. systemd no longer waits for a mount, so the endpoint does: an unu
 
 **Tests.** `test_a_dead_disk_keeps_no_other_stream_from_starting`, `test_a_late_disk_is_waited_for_and_nothing_is_begun_beneath_it`,
 `test_a_new_disk_is_taken_up_in_the_place_of_a_dead_one`, `test_an_endpoints_unit_has_systemd_touch_no_disk_of_data`.
+
+**Attacked** by an independent test, which found two things that the old unit had done. It had mounted a disk with `noauto`, so the new one now wants the mounts of its usual folders.
+And it had waited for a disk whose table only root may read, or that is named through a link, so the endpoint now also reads the units that systemd has generated. Each has a test in `tests/test_units.py`.
+A site that keeps the `ReadWritePaths` drop-in of 0.6.0 keeps the bug, and only the upgrade step removes that.

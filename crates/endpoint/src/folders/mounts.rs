@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 const FSTAB: &str = "/etc/fstab";
 const MOUNT_UNITS: &str = "/etc/systemd/system";
+/// What systemd has made of the table. It has followed the links, and anybody may read it.
+const GENERATED_UNITS: &str = "/run/systemd/generator";
 const MOUNTED: &str = "/proc/self/mounts";
 
 /// Fails if the machine is set up to mount a disk at or above `folder`, and has not.
@@ -13,7 +15,7 @@ pub fn ensure_mounted(folder: &Path) -> io::Result<()> {
     let Ok(mounted) = fs::read(MOUNTED) else { return Ok(()) };
     let planned = [mount_points(&fs::read(FSTAB).unwrap_or_default()), units_mount_points()].concat();
     let Some(point) = awaited(&std::path::absolute(folder)?, planned, &mount_points(&mounted)) else { return Ok(()) };
-    let advice = format!("mount it, or take it out of {FSTAB} or {MOUNT_UNITS}");
+    let advice = format!("mount it, or take it out of {FSTAB} or {MOUNT_UNITS} and run `systemctl daemon-reload`");
     Err(io::Error::new(ErrorKind::NotConnected, format!("the disk for {} is not mounted: {advice}", point.display())))
 }
 
@@ -31,7 +33,8 @@ fn mount_points(table: &[u8]) -> Vec<PathBuf> {
 }
 
 fn units_mount_points() -> Vec<PathBuf> {
-    let files = fs::read_dir(MOUNT_UNITS).into_iter().flatten().flatten().map(|entry| entry.path());
+    let files =
+        [MOUNT_UNITS, GENERATED_UNITS].into_iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
     let units = files.filter(|path| path.extension().is_some_and(|it| it == "mount")).flat_map(fs::read_to_string);
     let place = |unit: String| Some(unit.lines().find_map(|line| line.trim().strip_prefix("Where="))?.trim().into());
     units.filter_map(place).collect()
