@@ -270,9 +270,11 @@ def test_after_a_rollback_a_named_group_commits_only_what_was_read_since(stack: 
     fill(site, 10)
     assert "--allow-plain-clients" in site.offsets("--set", "scada", "--to", "5")
     receiver = site.bare("receiver")
-    assert [receiver.commit("scada", 10), receiver.committed("scada")] == [REFUSED[0], (0, 5)]
-    assert receiver.fetch(5)[2]
-    assert receiver.commit("scada", 8) == 0
+    for _ in ["before a viewer has read the new records", "after"]:
+        assert [receiver.commit("scada", 10), receiver.committed("scada")] == [REFUSED[0], (0, 5)]
+        assert receiver.fetch(5)[2]
+    with site.consumer("scada") as member:
+        member.commit(take(member, 3)[-1], asynchronous=False)
     status = run_scree("status", "--json", "--at", site.address("receiver", ADMIN)).stdout
     assert json.loads(status)["confirmed_through"] == 8
 

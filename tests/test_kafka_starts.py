@@ -328,7 +328,7 @@ def delay_first_question(site, asked, release):
 
 
 LATE_END = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/librdkafka-restarts-a-partition-after-a-late-end.md"
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/librdkafka-restarts-a-partition-after-a-late-end.md"
 )
 
 
@@ -363,8 +363,10 @@ def test_a_group_stays_where_it_has_committed_if_another_joins_while_librdkafkas
     release.set()
     consume(PATIENCE_S, lambda: len(assignments) == 3)
     consume(2)
-    assert offsets == [0, 1, 2, 3, 4]
+    assert offsets in ([0, 1, 2, 3, 4], [0, 1, 2, 3, 4] * 2)
     assert (list(map(len, assignments)), site.bare("receiver").committed("scada")) == ([1, 0, 1], (0, 5))
+    if len(offsets) > 5:
+        pytest.fail("the committed records have come again")
 
 
 def test_a_group_in_readers_never_asks_for_an_end(stack: ExitStack, folder: Path) -> None:

@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -64,12 +64,12 @@ def test_each_start_is_where_it_says_also_through_a_restart(stack, folder):
 
 
 def test_the_oldest_follows_pruning_and_needs_no_sender(stack, folder):
-    sites = Sites(stack, folder, segment_bytes=16 << 10, keep_bytes=1 << 16).start_all()
-    send(sites, *[b"x" * 20_000] * 3)
+    sites = Sites(stack, folder, segment_bytes=16 << 10, keep_bytes=1 << 16, readers=["scada"]).start_all()
+    send(sites, *[b"x" * 20_000] * 12)
     early = reader(sites, "oldest")
-    eventually(lambda: send(sites, b"x" * 20_000) or "no longer kept" in read(sites, "1").stderr)
-    with suppress(scree.Refused):  # If pruning has gone beyond those three.
-        assert 1 < next(early).position <= 4
+    run_scree("confirm", "--at", sites.receiver_api, "--stream", "control", "--as", "scada", "6").check_returncode()
+    eventually(lambda: send(sites, b"x") or "no longer kept" in read(sites, "1").stderr)
+    assert 1 < next(early).position <= 7
     send(sites, b"last")
     sites.kill("sender")
     for start in ["oldest", "2001-01-01T00:00:00Z"]:
@@ -222,12 +222,15 @@ def test_nor_is_it_moved_by_what_is_saved_before_the_first_question_arrives(stac
 def test_a_receiver_that_knows_nothing_of_the_past_refuses_those_who_asked_before_it_heard(
     stack: ExitStack, folder: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    site = Site(stack, folder)
+    site = Site(stack, folder, stream={"readers": ["scada"]})
     await_leader(site, "sender")
     site.kill("receiver")
     shutil.copytree(folder / "receiver", folder / "copy")
     site.start("receiver")
     fill(site, 3)
+    run_scree("confirm", "--at", site.addresses("receiver", API), "--as", "scada", "2").check_returncode()
+    sender = ["status", "--json", "--at", site.addresses("sender", ADMIN)]
+    eventually(lambda: json.loads(run_scree(*sender).stdout)["confirmed_through"] == 2)
     for node in ["r0", "receiver"]:
         site.kill(node)
     shutil.rmtree(folder / "receiver")
@@ -237,6 +240,16 @@ def test_a_receiver_that_knows_nothing_of_the_past_refuses_those_who_asked_befor
     accept(site, 10)
     site.start("r0")
     assert outcomes() == {"refused"}
+    with grpc.insecure_channel(site.addresses("receiver", API)) as channel:
+        call = channel.unary_unary(
+            "/scree.v1.Receiver/Locate", LocateRequest.SerializeToString, LocateResponse.FromString
+        )
+        eventually(
+            lambda: (
+                run_scree("read", "--at", site.addresses("receiver", API), "--as", "scada", "--from", "oldest").stdout
+            )
+        )
+        assert 1 <= call(LocateRequest(start=LocateRequest.NOW, reader="scada", age_us=10**9)).from_position <= 3
 
 
 def test_but_not_a_reader_of_the_oldest_if_all_that_is_pruned_is_older(stack: ExitStack, folder: Path) -> None:

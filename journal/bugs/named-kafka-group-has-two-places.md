@@ -18,6 +18,7 @@ The group's offset was kept in the front end's table, beside the name's confirma
 Before each call about such a group, its offset is raised to the confirmation, or begins there. So it never chooses an end. `--set` confirms too, and a commit fails with its confirmation.
 It is then taken back. An independent test showed that a heartbeat would otherwise confirm it, once the lease that had refused it was gone.
 After a rollback, a commit's confirmation brings the mark of the furthest record that was fetched since, and a commit beyond that is refused before it is stored.
+An independent test had a viewer's fetch vouch for a stale commit. So only members, who have joined since, may commit beyond a rollback until plain clients are allowed.
 
 A receiver now leaves its records with the sender whenever it has named readers. The next one makes offsets of them. After any other loss of the table the group stays refused,
 since the sender's copy of the confirmations can lag.

@@ -19,7 +19,8 @@ Until the name has begun there or earlier, or an operator has confirmed beyond i
 
 The status lists each name whose last reader was turned away, while the cause holds. It also lists a name that has had a gateway and whose next would be refused, so a restart hides nothing.
 
-A reader that gives no name to its read, or that confirms by hand, can still pass over messages. That is how one skips on purpose.
+An independent test lifted the first bound in two ways: a pipeline's opening confirmation passed for an operator's, and a look under the name cleared it for the gateways too. It also hid the refusal by a restart.
+So a confirmation beyond the bound now has to be `on_purpose`, a read without a lease frees only its like, and the refusal is in the record. Such a look still frees a pipeline, since the two reads are alike.
 
 ## Test
 

@@ -190,6 +190,11 @@ impl Reader {
         self.send_confirmation(ConfirmRequest { done_earlier: true, ..self.feed.confirmation(name, position) }).await
     }
 
+    /// Like [`Reader::confirm`], for an operator: see [`ConfirmRequest::on_purpose`].
+    pub async fn confirm_on_purpose(&mut self, name: &str, position: u64) -> Result<(), Status> {
+        self.send_confirmation(ConfirmRequest { on_purpose: true, ..self.feed.confirmation(name, position) }).await
+    }
+
     /// The first half of [`Reader::confirm`], for a program that reads on meanwhile.
     pub fn begin_confirm(&self, name: &str, position: u64) -> BoxFuture<'static, Result<Confirmed, Status>> {
         self.feed.begin_confirm(self.feed.confirmation(name, position))

@@ -22,7 +22,7 @@ pub struct Record {
     /// The first token of the lease's last holder, or a fence that is nobody's.
     pub holder: Option<FencingToken>,
     /// The first and last position that earlier holders may have been given, and not have carried out. After a
-    /// rollback it has no end, and begins with the first that may have gone to another message.
+    /// rollback it begins with the first that may have gone to another message, and its end stands for a [`Bound`].
     pub fenced: Option<(u64, u64)>,
     /// Confirmations up to here may have been answered, and then lost with the receiver's whole site.
     pub forgotten_through: u64,
@@ -30,23 +30,54 @@ pub struct Record {
     pub is_rolled_back: bool,
 }
 
-const NO_END: u64 = u64::MAX;
+/// Keeps a name from beginning beyond a rollback.
+#[derive(Clone, Copy, Default)]
+pub struct Bound {
+    /// The first position that the rollback has reached.
+    pub first: u64,
+    /// A read without a lease has begun before it. That may have been an operator's look, so gateways stay bound.
+    pub is_only_for_gateways: bool,
+    /// The last reader has tried to begin beyond it.
+    pub has_refused: bool,
+}
+
+/// A bound's flags are taken off the highest number, which no position reaches.
+const BOUND_FLAGS_MAX: u64 = 3;
+
+impl Bound {
+    fn at(first: u64) -> Bound {
+        Bound { first, ..Bound::default() }
+    }
+
+    pub fn stored(self) -> Option<(u64, u64)> {
+        Some((self.first, u64::MAX - u64::from(self.is_only_for_gateways) - 2 * u64::from(self.has_refused)))
+    }
+}
 
 impl Record {
-    /// The first position that a rollback has reached, until the name has begun before it or confirmed it.
+    /// Until the name's gateway has begun before it, or the name has confirmed it.
+    pub fn bound(&self) -> Option<Bound> {
+        let (first, flags) = self.fenced.map(|(first, last)| (first, u64::MAX - last))?;
+        let bound = Bound { first, is_only_for_gateways: flags & 1 > 0, has_refused: flags & 2 > 0 };
+        (flags <= BOUND_FLAGS_MAX && self.confirmed < first).then_some(bound)
+    }
+
     pub fn first_undone(&self) -> Option<u64> {
-        self.fenced.filter(|&(first, last)| last == NO_END && self.confirmed < first).map(|(first, _)| first)
+        self.bound().map(|bound| bound.first)
     }
 
     /// Those that holders have had.
     pub fn contested(&self) -> Option<(u64, u64)> {
-        self.fenced.filter(|&(_, last)| last != NO_END)
+        self.fenced.filter(|&(_, last)| u64::MAX - last > BOUND_FLAGS_MAX)
     }
 
     /// Format 6 did not note how far a rollback had reached.
     pub fn reset(&mut self) {
+        if let Some(bound) = self.bound() {
+            self.fenced = Bound { has_refused: false, ..bound }.stored();
+        }
         if std::mem::take(&mut self.is_rolled_back) {
-            self.fenced.get_or_insert((self.confirmed + 1, NO_END));
+            self.fenced = self.fenced.or(Bound::at(self.confirmed + 1).stored());
         }
     }
 
@@ -193,7 +224,7 @@ impl Progress {
         for record in self.latest.names.values_mut() {
             let confirmed = record.confirmed.min(first.saturating_sub(1));
             let forgotten_through = record.confirmed.max(record.forgotten_through).min(head);
-            let fenced = Some((record.first_undone().map_or(first, |earlier| earlier.min(first)), NO_END));
+            let fenced = Bound::at(record.first_undone().map_or(first, |earlier| earlier.min(first))).stored();
             *record = Record { confirmed, holder: Some(fence), fenced, forgotten_through, is_rolled_back: true };
         }
     }

@@ -62,11 +62,22 @@ impl receiver_server::Receiver for Api {
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
         let rights = rights(&request, &request.get_ref().stream);
-        let ConfirmRequest { reader, position, after, fencing_token, done_earlier, stream } = request.into_inner();
+        let ConfirmRequest { reader, position, after, fencing_token, done_earlier, on_purpose, stream } =
+            request.into_inner();
         let (after, token) = (after.map(decode_mark).transpose()?.map(|it| it.0), decode_token(fencing_token));
         self.0
             .receiving(&stream)?
-            .confirm(&rights, Confirmation { reader, position, after, token, is_done_earlier: done_earlier })
+            .confirm(
+                &rights,
+                Confirmation {
+                    reader,
+                    position,
+                    after,
+                    token,
+                    is_done_earlier: done_earlier,
+                    is_on_purpose: on_purpose,
+                },
+            )
             .await
             .map_err(in_words_of(&stream))?;
         Ok(Response::new(ConfirmResponse { stream }))

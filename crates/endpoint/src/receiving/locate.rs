@@ -130,9 +130,7 @@ pub async fn locate(service: &Service, rights: &Rights, request: Request) -> Res
         _ => match beginning.end(&call, &horizon).await? {
             Some(end) => found.filter(|&(position, _)| position <= end + 1).unwrap_or((end + 1, None)),
             // Whichever the end was, all that has come since is of a later time, or the confirmation holds the reader back.
-            None if is_past_time || confirmed.is_some_and(|it| it <= past.lowest_end()) => {
-                found.unwrap_or((horizon.through + 1, None))
-            }
+            None if is_past_time || confirmed.is_some() => found.unwrap_or((horizon.through + 1, None)),
             None => return Err(Cause::Refused.with(UNKNOWN_END)),
         },
     };
@@ -140,7 +138,8 @@ pub async fn locate(service: &Service, rights: &Rights, request: Request) -> Res
         Some(next) if position > next => Location { position: next, is_held_back: true, ..Location::default() },
         _ => Location { position, accepted_unix_us, ..Location::default() },
     };
-    let (first_kept, first_new) = (horizon.first_kept(), past.lowest_end() + 1);
+    // What the name has confirmed is done, whenever it was sent.
+    let (first_kept, first_new) = (horizon.first_kept(), past.lowest_end().max(confirmed.unwrap_or(0)) + 1);
     if first_kept > first_new
         && !location.is_held_back
         && !beginning.follows_pruning(&call, &horizon, horizons, allow_behind).await?

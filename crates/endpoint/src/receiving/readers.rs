@@ -45,6 +45,7 @@ pub struct Confirmation {
     pub after: Option<Seen>,
     pub token: Option<String>,
     pub is_done_earlier: bool,
+    pub is_on_purpose: bool,
 }
 
 impl Service {
@@ -68,7 +69,7 @@ impl Service {
     }
 
     pub async fn confirm(&self, rights: &Rights, confirmation: Confirmation) -> Result<(), CallError> {
-        let Confirmation { reader, position, after, token, is_done_earlier } = confirmation;
+        let Confirmation { reader, position, after, token, is_done_earlier, is_on_purpose } = confirmation;
         rights.require(Right::Confirm(&reader))?;
         let call = Call::begin(self).await?;
         let token = token.as_deref().map(FencingToken::parse);
@@ -97,7 +98,12 @@ impl Service {
         }
         // Under one lock, or a standby could take over in between and be given what this confirms.
         let confirm = |leases: &mut Leases, receiver: &mut Receiver| {
-            check_lease(leases, receiver).map(|()| receiver.handle_confirm_after(&reader, position, after))
+            check_lease(leases, receiver).map(|()| {
+                if !is_on_purpose && receiver.check_reader(&reader, position).is_ok() {
+                    receiver.check_shared_done(&reader, position)?;
+                }
+                receiver.handle_confirm_after(&reader, position, after)
+            })
         };
         retry_while(&[ConfirmError::Unsynced], || call.with_leases(confirm)?).await??;
         call.await_sync(|receiver| receiver.synced_confirmation(&reader) >= position).await

@@ -353,6 +353,14 @@ impl Connection {
         let commit = |state: &mut State| {
             self.follow_confirmation(state, name)?;
             self.vouch(state, name, offset)?;
+            // A member has joined since the rollback. Nothing shows that of a consumer with `assign`.
+            let is_news = state.table.commits.get(name).is_none_or(|it| it.offset < offset);
+            if claim.generation < 0 && is_news && is_rolled_back(state, offset) {
+                let why = format!(
+                    "the stream was rolled back, so this commit for {name:?} may be of records that are gone; see `scree offsets`"
+                );
+                return Err(Refusal::new(ResponseError::GroupAuthorizationFailed, why));
+            }
             let before = state.table.commits.get(name);
             // A member that pruning has not overtaken may commit, even if it has overtaken the last commit.
             if before.is_none() || claim.generation < 0 {
@@ -390,7 +398,14 @@ impl Connection {
         // The offset of the next record is the position of the last.
         let Some((position, after)) = self.coordinator(name)?.visit(look_up).await?.0 else { return Ok(()) };
         let stream = self.front_end.settings.stream.clone();
-        let request = ConfirmRequest { reader: name.to_owned(), position, after, stream, ..ConfirmRequest::default() };
+        let request = ConfirmRequest {
+            reader: name.to_owned(),
+            position,
+            after,
+            on_purpose: true,
+            stream,
+            ..ConfirmRequest::default()
+        };
         let coordinator = self.coordinator(name)?;
         match ReceiverClient::new(self.api.clone()).confirm(request).await {
             Ok(_) => {

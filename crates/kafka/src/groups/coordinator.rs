@@ -180,7 +180,7 @@ impl Coordinator {
         let rollback = state.extent.and_then(|extent| extent.rolled_back).map(|span| {
             format!(
                 "The stream was rolled back, so no consumer can start or reconnect at offset {} or later, even at its own \
-                 commit. Once none from before is left, run `scree reinstate --allow-plain-clients` at the receiver.",
+                 commit, and only a group's members can commit there. Once none from before is left, run `scree reinstate --allow-plain-clients` at the receiver.",
                 span.first
             )
         });

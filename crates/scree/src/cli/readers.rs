@@ -57,6 +57,7 @@ impl Confirm {
             let mut client = Reader::new(channel.clone(), request);
             let outcome = match may_be_earlier {
                 true => client.confirm_earlier(&self.reader, position).await,
+                false if self.position.is_some() => client.confirm_on_purpose(&self.reader, position).await,
                 false => client.confirm(&self.reader, position).await,
             };
             outcome.map(|()| client)

@@ -127,18 +127,29 @@ fn the_status_and_the_reset_name_the_way_back_and_no_reader_begins_beyond_it() {
         plant.restore("first");
         let (mesh, old_mark) = (&plant.0, plant.mark());
         mesh.succeed("send", "a\nb\nc\n");
-        let read =
-            |mark: &str| format!("read --at {} --as scada --marks --after {mark} {options}", mesh.api("receiver"));
+        let at = mesh.api("receiver");
+        let read = |mark: &str| format!("read --at {at} --as scada --marks --after {mark} {options}");
         mesh.fail(&read(&old_mark), "", "scree reset-reader");
         let marks =
             mesh.succeed("read --marks", "").lines().map(|it| it.split('\t').next().unwrap().to_owned()).collect_vec();
         let place = format!("position 3 (mark {})", marks[2]);
         await_refusal(mesh, &place);
         assert!(mesh.succeed("reset-reader scada", "").contains(&place));
+        // A pipeline confirms its store first, and an operator's look frees no gateway.
+        mesh.fail("confirm --as scada", &format!("{}\n", marks[5]), "set it back to position 3");
+        if !options.is_empty() {
+            mesh.succeed("read --as scada", "");
+        }
         mesh.fail(&read(&marks[5]), "", "set it back to position 3");
         await_refusal(mesh, "would pass over new messages");
+        // The records take turns with the stream's commits, so they are on the disk after these.
+        ["d\n", "e\n"].into_iter().for_each(|line| drop(mesh.succeed("send", line)));
+        plant.0.kill("receiver");
+        plant.0.start("receiver");
+        let mesh = &plant.0;
+        await_refusal(mesh, "would pass over new messages");
         let printed = mesh.succeed(&read(&marks[2]), "");
-        assert_eq!(printed.lines().count() + plant.store().len(), 13 + 3);
+        assert_eq!(printed.lines().count() + plant.store().len(), 13 + 5);
         wait_until("the end of the refusal", || mesh.status("receiver")["refused_readers"] == 0);
         mesh.succeed(&read(&marks[5]), "");
     }

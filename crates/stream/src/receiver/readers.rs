@@ -42,7 +42,7 @@ pub enum ConfirmError {
     RolledBack,
     #[error(
         "the stream was rolled back, and this reader would pass over new messages from position {first} on; set it back \
-         to position {}, or `scree confirm` those that it has truly carried out",
+         to position {}, or give `scree confirm` the mark of the last that it has truly carried out, as an argument",
         first - 1
     )]
     Undone { first: u64 },

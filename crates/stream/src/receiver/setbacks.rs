@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::Receiver;
 use super::readers::ConfirmError;
+use crate::progress::Bound;
 use crate::report::Setback;
 
 impl Receiver {
@@ -27,13 +28,24 @@ impl Receiver {
         self.note_turned_away(reader, checked.map_or(Ok(()), |first| Err(ConfirmError::Undone { first })))
     }
 
-    /// A read without a lease begins after `position`. Unless it was refused and reset, its mark is its own.
+    /// The same from a reader without a lease. Unless it was refused and reset, its mark is its own.
+    pub fn check_shared_done(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
+        self.shared_bound(reader).map_or(Ok(()), |_| self.check_done(reader, position))
+    }
+
+    /// A read without a lease begins after `position`.
     pub fn begin_shared_read(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
-        if self.is_set_back(reader) && !self.progress.latest(reader).is_rolled_back {
-            self.check_done(reader, position)?;
-            self.progress.change(reader, |record| record.fenced = None);
+        self.check_shared_done(reader, position)?;
+        if let Some(bound) = self.shared_bound(reader) {
+            let bound = Bound { is_only_for_gateways: true, has_refused: false, ..bound };
+            self.progress.change(reader, |record| record.fenced = bound.stored());
         }
         Ok(())
+    }
+
+    fn shared_bound(&self, reader: &str) -> Option<Bound> {
+        let record = self.progress.latest(reader);
+        record.bound().filter(|bound| !bound.is_only_for_gateways && !record.is_rolled_back)
     }
 
     /// Keeps the reason for the status.
@@ -42,7 +54,14 @@ impl Receiver {
         reader: &str,
         outcome: Result<T, ConfirmError>,
     ) -> Result<T, ConfirmError> {
-        outcome.inspect_err(|error| _ = self.readers.turned_away.insert(reader.to_owned(), error.clone()))
+        match (&outcome, self.progress.latest(reader).bound()) {
+            (Err(ConfirmError::Undone { .. }), Some(bound)) => {
+                self.progress.change(reader, |record| record.fenced = Bound { has_refused: true, ..bound }.stored());
+            }
+            (Err(error), _) => _ = self.readers.turned_away.insert(reader.to_owned(), error.clone()),
+            (Ok(_), _) => {}
+        }
+        outcome
     }
 
     pub(super) fn setbacks(&self) -> BTreeMap<String, Setback> {
@@ -64,10 +83,11 @@ impl Receiver {
         let (record, last) = (self.progress.latest(reader), self.readers.turned_away.get(reader));
         let awaits_gateway = record.holder.is_some_and(|it| it.count == 0)
             && self.backfiller.senders_confirmation_and_holder(reader).1.is_some();
-        (awaits_gateway || last.is_some()).then_some(())?;
+        let refusing = record.bound().filter(|bound| bound.has_refused);
+        (awaits_gateway || last.is_some() || refusing.is_some()).then_some(())?;
         match (last, self.forgotten_confirmations(reader)) {
             _ if record.is_rolled_back => Some(ConfirmError::RolledBack),
-            (Some(ConfirmError::Undone { .. }), _) if self.is_set_back(reader) => last.cloned(),
+            _ if let Some(Bound { first, .. }) = refusing => Some(ConfirmError::Undone { first }),
             (_, Some(span)) => Some(ConfirmError::Forgotten { first: span.first, last: span.last }),
             (Some(&ConfirmError::MayBeFenced { confirmed }), _) if confirmed == record.confirmed => last.cloned(),
             _ => None,
