@@ -30,4 +30,4 @@ A term's first end is the higher of its log's and its anchor's, so an emptied fo
 of more saved messages than the term knew when the reader began; an earlier term's stamp has a lower end; or the reader is older than the term, and the last message before its start was
 accepted after it began. Only the last goes by clocks. It covers a reader that never reached the earlier term while that went on saving.
 
-A Kafka client brings no stamp. Its connection keeps the first question, so only a client that reconnects asks anew.
+A Kafka client brings no stamp. Its connection keeps the first question, so only a client that reconnects asks anew. That is open, and has an expected failure in `tests/test_starts.py`.

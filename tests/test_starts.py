@@ -301,3 +301,17 @@ def test_a_time_that_is_yet_to_come_is_like_now_in_an_outage_too(stack: ExitStac
         accept(site, 10)
         site.start("r0")
         assert call(LocateRequest(**later, stamp=stamp), PATIENCE_S).from_position == 4
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/readers-starts.md")
+def test_a_kafka_consumer_that_reconnects_is_told_the_end_of_its_first_question(stack: ExitStack, folder: Path) -> None:
+    """Nothing in its second question shows that it is a repeat."""
+    site = Site(stack, folder)
+    fill(site, 3)
+    site.kill("r0")
+    site.bare("receiver").send(2, 1, (-1).to_bytes(4, signed=True) + partition(LATEST.to_bytes(8, signed=True)))
+    restart(site, "receiver")
+    site.start("r0")
+    fill(site, 10)
+    if site.bare("receiver").offset_at(LATEST) != (0, 3):
+        pytest.fail("it begins behind what was sent since")
