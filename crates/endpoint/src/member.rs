@@ -152,6 +152,7 @@ impl<R: Role> Parts<R> {
                 }),
                 Ok(Gossip::Cases(update)) => self.exclusions.handle_update(from, update),
                 Ok(Gossip::Profile(member, profile)) => self.watch.note_profile(member, profile),
+                Ok(Gossip::DropsUnconfirmed(member, drops)) => self.watch.note_drops_unconfirmed(member, drops),
                 Ok(Gossip::Access(member, digest)) => self.watch.note_access(member, digest),
                 Ok(Gossip::Question(nonce, it)) => drop(tasks.spawn(self.watch.clone().answer(from, nonce, it))),
                 Ok(Gossip::Answer(nonce, answer)) => self.watch.handle_answer(nonce, answer),
@@ -159,6 +160,7 @@ impl<R: Role> Parts<R> {
                     self.peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
                 }
                 Ok(Gossip::Informed(its)) => self.follow_informed(its),
+                Ok(Gossip::Admitted) => self.peers.vetting().is_group_admitted = true,
                 Ok(Gossip::Claim) => self.yield_to(from),
                 Ok(Gossip::Kafka(message)) => self.front_end.iter().for_each(|it| it.handle_gossip(&message)),
                 Err(error) => tracing::debug!(%error, %from, "dropped a member's gossip"),
@@ -221,6 +223,9 @@ impl<R: Role> Parts<R> {
             if peers.vetting().is_group_informed {
                 peers.gossip_to_all(&Gossip::Informed(Trust::of(&self.papers.charter())));
             }
+            if peers.vetting().is_group_admitted {
+                peers.gossip_to_all(&Gossip::Admitted);
+            }
             peers.gossip_to_all(&Gossip::Trust(Trust::of(&self.papers.charter())));
             sleep(GOSSIP_GAP).await;
             let ((reply, answer), lacked) = (oneshot::channel(), comparison.lacked());
@@ -235,13 +240,13 @@ impl<R: Role> Parts<R> {
             let ability = if is_of_main { self.hosted.ability() } else { 0 };
             self.watch.set_way(lines.clone(), crawl.rate(), ability);
             let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());
-            let are_readers_disputed = self.watch.are_readers_disputed();
+            let are_readers_disputed = self.watch.are_readers_disputed(&profile);
             self.driver.inspect(|role, _| {
                 role.leadership().seated.set_fitness(fitness);
                 role.leadership().seated.set_readers_disputed(are_readers_disputed);
             });
             self.watch.note_profile(self.node, profile.clone());
-            self.watch.tell_access(&profile);
+            self.watch.tell_ahead(&profile);
             peers.gossip_to_all(&Gossip::Profile(self.node, profile));
             let Some((routes, silence)) = lead else {
                 comparison = Comparison::default();
