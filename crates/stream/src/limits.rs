@@ -32,6 +32,8 @@ pub const TAKEN_CHECKSUMS_MAX: usize = 1 << 19;
 pub const PRUNED_CHECKSUMS_SHARE: u64 = 16;
 pub const PRUNED_CHECKSUMS_MIN: usize = 1 << 8;
 pub const PRUNED_CHECKSUMS_MAX: usize = 1 << 18;
+/// So many of them fit into one message to a peer, each with the place of its run.
+pub const PEER_CHECKSUMS_MAX: usize = scree_group::DIRECT_BYTES_MAX / 40;
 /// A sender's tending prunes no further file once it has read this much for their checksums, unless the disk is full.
 pub const PRUNED_BYTES_PER_TENDING: usize = 64 << 20;
 
@@ -148,6 +150,8 @@ pub const ATTENDANCE_GAP_MIN: Duration = Duration::from_millis(250);
 pub const ATTENDANCE_GAP_MAX: Duration = Duration::from_secs(30);
 /// So much of the wait for an answer counts as served, if the answer says so.
 pub const ATTENDANCE_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// A little more than lies between two tendings. Of a longer time without a turn, a receiver's messages age by only this.
+pub const AWAKE_GAP_MAX: Duration = Duration::from_millis(120);
 /// The most that the log ages from one tending to the next, in case even the monotonic clock leaps.
 pub const AGE_STEP_MAX: Duration = Duration::from_secs(10);
 /// A crash forgets at most one part in this many of the incarnation's running time, and at most `AGES_PERIOD_MAX`.

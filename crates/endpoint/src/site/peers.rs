@@ -51,6 +51,8 @@ pub enum Gossip {
     DropsUnconfirmed(NodeId, bool),
     /// It goes ahead of each profile of `main`. See [`Profile::access`].
     Access(NodeId, String),
+    /// See [`Vetting::is_group_admitted`].
+    Admitted,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

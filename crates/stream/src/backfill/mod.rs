@@ -35,6 +35,7 @@ use crate::absence::Absences;
 use crate::checkpoint::Checkpoint;
 use crate::inbox::Broken;
 use crate::job::{Chore, Commit, Inventory, Kinship, Task, Tend, Yield};
+use crate::limits::AWAKE_GAP_MAX;
 use crate::outbox::Outbox;
 use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
 use crate::wire::{Backfill, Holdings, Holes, Inquiry, Kind, Loss, Session};
@@ -63,6 +64,7 @@ pub struct Backfiller {
     far_ages: Option<Vec<Age>>,
     /// See [`Tend::ageing_since`].
     ageing_since: Option<Instant>,
+    awake_at: Option<Instant>,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
@@ -149,6 +151,7 @@ impl Backfiller {
             bypass: Bypass::default(),
             far_ages: None,
             ageing_since: None,
+            awake_at: None,
             surveyed_through: 0,
             holes,
             unreadable: Spans::default(),
@@ -226,6 +229,20 @@ impl Backfiller {
     /// Messages age only while this stream's own evidence shows that a reader could read them.
     pub fn set_ageing(&mut self, now: Instant, is_ageing: bool) {
         self.ageing_since = is_ageing.then(|| self.ageing_since.unwrap_or(now));
+    }
+
+    /// A receiver calls it with each timeout and before each chore. A process that was frozen has served nobody meanwhile.
+    pub fn note_awake(&mut self, now: Instant) {
+        if self.awake_at.replace(now).is_some_and(|then| now - then > AWAKE_GAP_MAX) {
+            let counted_from = Instant::START + (now.since_start() - AWAKE_GAP_MAX);
+            self.ageing_since = self.ageing_since.map(|since| since.max(counted_from));
+        }
+    }
+
+    /// So that a slow chore does not pass for a freeze.
+    pub fn wake_at(&self) -> Option<Instant> {
+        let counts = self.is_ageing() && self.receivers_limits.keep_age().is_some();
+        self.awake_at.filter(|_| counts && self.job.is_some()).map(|then| then + AWAKE_GAP_MAX / 2)
     }
 
     pub fn is_ageing(&self) -> bool {
@@ -335,8 +352,11 @@ impl Backfiller {
         self.choose_pull(now);
         let owed =
             self.poll_comparison().or_else(|| self.schedule.is_backfills_turn(now).then(|| self.backfill(saved))?);
-        let chore =
+        let mut chore =
             owed.or_else(|| self.tend(now, saved)).or_else(|| self.backfill(saved)).or_else(|| self.prepare())?;
+        if let Chore::Fill { far_ages, .. } = &mut chore {
+            *far_ages = self.far_ages.clone().or_else(|| self.group.as_ref()?.peers.ages.clone());
+        }
         self.job = Some(saved.map_or(0, |saved| saved.mark.position));
         self.note_job_begun();
         Some(Job(Task::Chore(chore)))
@@ -586,6 +606,7 @@ impl Backfiller {
                 pull.and_then(Pull::note_written).into_iter().for_each(|span| self.repeats.note_written(span));
             }
             Yield::Checked(batches) => self.bypass.show(batches),
+            Yield::Checksums(_) => unreachable!("only a peer's chore yields them"),
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
             Yield::Forked { position } => self.note_fork(position),
             Yield::Replaced(replacement) => self.handle_replaced(replacement),
