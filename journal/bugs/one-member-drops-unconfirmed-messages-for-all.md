@@ -13,3 +13,6 @@
 **Cost.** A change of either setting takes effect once the last running member has it, and the disks fill meanwhile.
 
 The first fix sent the setting as a made-up reader's name. An independent test of it found that a rolling upgrade then stopped at its first machine, since 0.6.0 compares the names. It is now a message of its own, and a member that does not send it is taken to agree.
+
+The same test found that a sender whose disk then filled went by the disputed leader's limits, and raised the receiver's low watermark. Such a leader now states no limits, so a full sender prunes only its own copy
+(`a_full_sender_prunes_nothing_for_a_receiver_whose_readers_are_disputed` in `recovery/pruning.rs`).

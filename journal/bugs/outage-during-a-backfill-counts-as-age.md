@@ -12,3 +12,6 @@ Pausing for every backfill was rejected: a reader that waits at a hole is served
 **Test.** `what_waits_for_a_backfill_does_not_age_while_the_sender_is_out_of_reach` in `recovery/pruning.rs`.
 
 **Cost.** None.
+
+An independent test of that fix lost messages on a path that passed only small packets, so the questions came and no backfill did. Ages now go by the arrival of backfills, at both ends, and by the questions only while the disk is full
+(`nor_does_it_while_the_sender_answers_and_no_backfill_gets_through`). A line on which one backfill takes longer than the gap between questions slows the ageing.

@@ -416,6 +416,11 @@ impl Backfiller {
         !self.inventory.held.within(spans).is_empty()
     }
 
+    /// A chore has found the disk full, or has failed.
+    pub fn is_short_of_room(&self) -> bool {
+        self.inventory.lacks_room || self.failure.is_some()
+    }
+
     /// It lacks saved messages that only the far end can give.
     pub fn needs_far_end(&self) -> bool {
         !self.holes.is_empty() && !self.open_holes().without(&self.offered()).is_empty()

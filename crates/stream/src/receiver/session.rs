@@ -371,9 +371,11 @@ impl Receiver {
             predecessor: self.anchoring.state.predecessor_of(session_state.holder, self.identity.far_keys()),
             echo: Echo { senders: session_state.asked, receivers: self.readers.asked },
             confirmed: self.backfiller.confirmed,
-            limits: self.backfiller.receivers_limits,
+            // A sender whose disk is full prunes although it is held, and by these it would prune for this end too.
+            limits: if self.are_readers_disputed { Default::default() } else { self.backfiller.receivers_limits },
             holds_pruning: self.backfiller.cleared_through == 0 && are_readers_waiting
                 || !self.can_be_read()
+                || self.is_backfill_cut_off
                 || self.are_readers_disputed,
             remark: self
                 .backfiller

@@ -212,6 +212,36 @@ fn what_waits_for_a_backfill_does_not_age_while_the_sender_is_out_of_reach() -> 
     world.run_until("pruning", |world| watermarks(world).iter().all(|&position| position >= end))
 }
 
+/// The statuses pass, and no item does.
+#[test]
+fn nor_does_it_while_the_sender_answers_and_no_backfill_gets_through() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    (world.followers, world.forward.bytes_per_s) = (Vec::new(), Some(5_000));
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("service", |world| receiver(world).horizon().is_serving)?;
+    let end = world.now + 2 * KEEP;
+    world.run_until("the time to pass", |world| {
+        world.forward.clear_bulk();
+        world.now >= end
+    })?;
+    assert!(!receiver(world).report().missing.is_empty() && watermarks(world) == [0, 0]);
+    Ok(())
+}
+
+/// The leader's config lacks a reader's name, which the other members have.
+#[test]
+fn a_full_sender_prunes_nothing_for_a_receiver_whose_readers_are_disputed() -> Outcome {
+    let world = &mut World::new(1, Settings { keep_bytes: Some(0), ..without_parity() }, 3);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
+    receiver(world).set_readers_disputed(true);
+    offer(world, 300).and_then(|()| world.run_for(A_WHILE))?;
+    world.sites[0].host.disk.set_capacity(Some(world.sites[0].host.disk.used_bytes()));
+    submit_filler(world, 1..=400).and_then(|()| world.run_for(A_WHILE))?;
+    assert!(sender_report(world).pruned_through > 0);
+    assert_eq!(world.receiver_status().unwrap().grant.unwrap().holdings.watermarks.receiver, 0);
+    Ok(())
+}
+
 /// The receiver runs throughout, and refuses every reader.
 #[test]
 fn a_stream_that_has_stopped_does_not_age() -> Outcome {
