@@ -15,6 +15,8 @@ SHOWN, GONE = 1, 0
 PLAY_S_MAX = 240
 # Some bugs are races, or rates near their bound. So one is gone only if so many plays in a row miss it.
 PLAYS = 4
+# These take up to 18 GB of memory and of disk each, and their verdicts depend on the machine's speed.
+HEAVY = "limits/"
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
@@ -22,6 +24,8 @@ PLAYS = 4
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root")
 @pytest.mark.parametrize("script", SCRIPTS)
 def test_open_bug(script):
+    if script.startswith(HEAVY) and "HEAVY_BUGS" not in os.environ:
+        pytest.xfail("not played without HEAVY_BUGS=1")
     for _ in range(PLAYS):
         code, last_line = play(script)
         if code not in (SHOWN, GONE):
@@ -30,7 +34,7 @@ def test_open_bug(script):
 
 
 def play(script):
-    folders = {"BIN_DIR": "target/debug", "PYTHONPATH": "clients/python"}
+    folders = {"BIN_DIR": "target/debug", "PYTHONPATH": "clients/python", "SRC_DIR": "."}
     environment = os.environ | {name: str(ROOT / path) for name, path in folders.items()}
     environment |= {"FIRST_PORT": "12000", "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
     command = ["timeout", "--signal=KILL", str(PLAY_S_MAX), *ISOLATED]

@@ -155,6 +155,24 @@ fn the_status_and_the_reset_name_the_way_back_and_no_reader_begins_beyond_it() {
     }
 }
 
+/// Known issue. Nothing tells an operator's look from the start of the name's own pipeline.
+#[test]
+#[should_panic(expected = "the pipeline has begun beyond the rollback")]
+fn nor_does_a_pipeline_after_a_look_under_its_name() {
+    let mut plant = Plant::new();
+    plant.carry_out("tuesday", 10);
+    plant.restore("first");
+    let mesh = &plant.0;
+    mesh.succeed("send", "a\nb\nc\n");
+    let read = |mark: &str| format!("read --at {} --as scada --marks --after {mark}", mesh.api("receiver"));
+    mesh.fail(&read(&plant.mark()), "", "scree reset-reader");
+    let lines = mesh.succeed("read --marks", "");
+    let last = lines.lines().last().unwrap().split('\t').next().unwrap();
+    mesh.succeed("reset-reader scada", "");
+    mesh.succeed("read --as scada", "");
+    assert!(!mesh.run(&read(last), "").status.success(), "the pipeline has begun beyond the rollback");
+}
+
 #[test]
 fn a_gateway_without_a_mark_shows_as_refused_also_after_a_restart() {
     let mut plant = Plant::new();
