@@ -292,7 +292,7 @@ fn a_full_receiver_lets_its_readers_in_since_only_their_time_makes_room() -> Out
 /// Or the disk would have to hold the backup's messages beside all that is to be kept.
 #[test]
 fn the_time_that_the_stream_has_run_since_a_backup_does_count() -> Outcome {
-    let world = &mut world()?;
+    let world = &mut world_with(Settings { keep_seconds: Some(5 * KEEP.as_secs()), ..settings() })?;
     let (backup, end) = (world.receiver.disk.snapshot(), world.checker.output());
     offer(world, 100).and_then(|()| world.run_for(2 * KEEP))?;
     offer(world, 500).and_then(|()| drain(world))?;
