@@ -20,3 +20,11 @@ and a running endpoint reports `membership_behind`. An unproved claim costs a st
 `a_neighbour_shows_an_endpoint_a_charter_that_it_has_had_by_hand_and_a_later_fork_does_not_hide_that` in the gossip's simulation.
 
 **Cost.** Two new messages, which earlier versions skip, and 50 bytes on each call of an endpoint. The neighbour must have this version. An endpoint that starts in the middle of a withdrawal by hand waits for its own charter.
+
+## A member of its own group
+
+An independent test of that fix restored two members whose third had been stolen, and replaced by hand. The stolen machine rejoined, and was sent new commands.
+Only the other end's keys had been compared, and now both ends' are. The stolen member could also have ended the others' wait, by saying that the group had heard its neighbours. For a member on copied folders
+that word now only ends the wait for silent ones. The test is `a_restored_group_gives_nothing_new_to_its_own_member_that_was_retired_by_hand`.
+
+Such a member still shares with that machine what the group already has. One that comes from a snapshot of its disk can still be let go by it, and then only reports `membership_behind`.

@@ -95,6 +95,7 @@ pub fn run_member(
     let address = config.group_address(&identity.charter).context("the charter names no group")?;
     let socket = config::bind(address, "the other members")?;
     let peers = Peers::new(Hub::listen(&identity.key, socket)?, is_isolated);
+    peers.vetting().is_restored = scree_node::original::is_copy(config, &identity.charter);
     serve(config, identity, (network, courier), folders, Some(peers), on_ready)
 }
 

@@ -210,8 +210,9 @@ impl<R: Role> Parts<R> {
         let peers = self.peers.clone();
         self.mesh_endpoint.release(move |mesh_endpoint| {
             let is_informed = !Trust::of(mesh_endpoint.charter()).is_behind(&its);
-            peers.vetting().is_group_informed |= is_informed;
-            is_informed
+            let mut vetting = peers.vetting();
+            vetting.is_group_informed |= is_informed;
+            is_informed && !vetting.is_restored
         });
     }
 

@@ -1,7 +1,8 @@
 //! Tells an endpoint whose folders are all copies, as after a restore, from one that was only switched off.
 //!
-//! Each folder has an empty file that is named after its own time of birth, which no copy keeps. A snapshot of a whole
-//! disk does keep it, and some file systems have none. Such an endpoint passes for the original.
+//! Each folder has an empty file that is named after its own time of birth, which no copy keeps. Each change brings a
+//! new one, so an earlier backup has to make its own anew, even if it is put back in place. A snapshot of a whole disk
+//! does keep that time, and some file systems have none. Such an endpoint passes for the original.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -15,28 +16,37 @@ const PREFIX: &str = "original-";
 const DRAFT: &str = "original.new";
 
 /// Whether the endpoint has run, and never on any of these folders.
-pub(crate) fn is_copy(config: &Config, charter: &Verified<Charter>) -> bool {
+pub fn is_copy(config: &Config, charter: &Verified<Charter>) -> bool {
     let notes = Vec::from_iter(folders(config, charter).iter().flat_map(|folder| notes_in(folder)));
     !notes.is_empty() && notes.iter().all(|note| is_copied(note))
 }
 
 /// For an endpoint that knows its membership to be current. It does so wherever it can.
 pub(crate) fn note(config: &Config, charter: &Verified<Charter>) {
-    for folder in folders(config, charter).iter().filter(|it| notes_in(it).iter().all(|note| is_copied(note))) {
-        let draft = folder.join(DRAFT);
-        let note = File::create(&draft).ok().and_then(|_| fitting_path(&draft));
-        match note.filter(|note| fs::rename(&draft, note).is_ok()) {
-            Some(note) => output::sync(&note).ok(),
-            None => fs::remove_file(&draft).ok(),
-        };
-    }
-    vouch(config, charter);
+    folders(config, charter).iter().for_each(|folder| renew(folder, charter));
 }
 
-/// Takes the operator's word that the endpoint has the newest charter.
+/// Takes the operator's word that the endpoint has the newest charter. One that has never run may yet be copied to its place.
 pub fn vouch(config: &Config, charter: &Verified<Charter>) {
-    let notes = folders(config, charter).into_iter().flat_map(|folder| notes_in(&folder));
-    notes.filter(|note| is_copied(note)).for_each(|note| _ = fs::remove_file(note));
+    folders(config, charter).iter().filter(|it| !notes_in(it).is_empty()).for_each(|folder| renew(folder, charter));
+}
+
+fn renew(folder: &Path, charter: &Charter) {
+    let (notes, start) = (notes_in(folder), format!("{PREFIX}{}-", charter.edition.serial));
+    let name = |file: &Path| Some(folder.join(format!("{start}{}", birth(file)?)));
+    let create = || {
+        let draft = folder.join(DRAFT);
+        fs::remove_file(&draft).ok();
+        let note = File::create(&draft).ok().and_then(|_| name(&draft)).filter(|it| fs::rename(&draft, it).is_ok());
+        match &note {
+            Some(note) => output::sync(note).ok(),
+            None => fs::remove_file(&draft).ok(),
+        };
+        note
+    };
+    let current = notes.iter().find(|note| name(note).as_ref() == Some(note)).cloned().or_else(create);
+    let is_stale = |note: &&PathBuf| current.as_ref().map_or_else(|| is_copied(note), |current| current != *note);
+    notes.iter().filter(is_stale).for_each(|note| _ = fs::remove_file(note));
 }
 
 /// A backup of the data folder alone takes no membership back.
@@ -51,10 +61,9 @@ fn notes_in(folder: &Path) -> Vec<PathBuf> {
 }
 
 fn is_copied(note: &Path) -> bool {
-    fitting_path(note).is_none_or(|fitting| fitting != note)
+    birth(note).is_none_or(|birth| !note.to_string_lossy().ends_with(&format!("-{birth}")))
 }
 
-fn fitting_path(file: &Path) -> Option<PathBuf> {
-    let born = file.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
-    Some(file.with_file_name(format!("{PREFIX}{}", born.as_nanos())))
+fn birth(file: &Path) -> Option<u128> {
+    Some(file.metadata().ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos())
 }

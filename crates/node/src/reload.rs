@@ -377,6 +377,9 @@ impl Reloader {
                 _ => published::store(config, charter, log),
             };
             issue_notes::write(config, standing);
+            if !original::is_copy(config, charter) {
+                original::vouch(config, charter);
+            }
             Ok((stored, had_roster, has_lasting_roster(config, standing)))
         });
         let (stored, had_roster, has_roster) = outcome.unwrap_or_else(|error| (vec![Err(error)], false, false));

@@ -26,7 +26,10 @@ pub struct Vetting {
     ahead: BTreeMap<[u8; 32], u64>,
     /// It has had its neighbours' word, or has waited long enough.
     pub is_informed: bool,
-    /// So has a leader, which has then admitted the other end.
+    /// It runs on copies of its folders. The member that vouches may then be one that was retired since, so that word
+    /// only ends its wait for silent neighbours.
+    pub is_restored: bool,
+    /// A leader has had that word, which has then admitted the other end.
     pub is_group_informed: bool,
     /// The other end has admitted a leader of this group, by the word of a process that still runs or that has told one.
     pub is_group_admitted: bool,

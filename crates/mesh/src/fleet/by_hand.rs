@@ -1,5 +1,5 @@
 //! A charter that was installed by hand is in no log. So its holder shows it to each neighbouring endpoint that has an
-//! earlier one. The endpoint cannot work out its own from that, but it learns which keys of the other end are withdrawn.
+//! earlier one. The endpoint cannot work out its own from that, but it learns which keys of the ends are withdrawn.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use super::tuning::{BATCH_BYTES, SHOWN_BYTES_MAX};
 /// Every node has had that charter or a later one.
 const FOUNDING_SERIAL: u64 = 1;
 
-/// A key of the other end that counts here, and not under a later charter.
+/// A key of either end that counts here, and not under a later charter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Withdrawal {
     pub member: NodeId,
@@ -23,8 +23,7 @@ pub struct Withdrawal {
 #[derive(Default)]
 pub(super) struct ByHand {
     serial: u64,
-    far_end: Option<NodeId>,
-    far_keys: Vec<(NodeId, PublicKey)>,
+    end_keys: Vec<(NodeId, PublicKey)>,
     offered: u64,
     /// Empty if the charter is too large to show.
     own_bytes: Vec<u8>,
@@ -34,14 +33,13 @@ pub(super) struct ByHand {
 
 struct Shown {
     serial: u64,
-    far_keys: Vec<(NodeId, PublicKey)>,
+    end_keys: Vec<(NodeId, PublicKey)>,
 }
 
 impl ByHand {
     /// Returns whether it has a new charter to show.
     pub fn adopt(&mut self, charter: &Verified<Charter>, log_serial: u64) -> bool {
-        (self.serial, self.far_end) = (charter.edition.serial, charter.node.far_end());
-        self.far_keys = self.far_keys_in(charter);
+        (self.serial, self.end_keys) = (charter.edition.serial, end_keys_in(charter));
         self.shown.retain(|_, shown| shown.serial > self.serial);
         let is_by_hand = !charter.is_derived() && self.serial > log_serial.max(FOUNDING_SERIAL);
         let offered = if is_by_hand { self.serial } else { 0 };
@@ -85,14 +83,14 @@ impl ByHand {
         let is_news = self.awaits(node, edition.serial);
         if is_news {
             let charter = signed.verify(root)?;
-            self.shown.insert(node, Shown { serial: edition.serial, far_keys: self.far_keys_in(&charter) });
+            self.shown.insert(node, Shown { serial: edition.serial, end_keys: end_keys_in(&charter) });
         }
         Ok(is_news)
     }
 
     pub fn withdrawal(&self) -> Option<Withdrawal> {
         self.shown.iter().find_map(|(&witness, shown)| {
-            let &(member, _) = self.far_keys.iter().find(|key| !shown.far_keys.contains(key))?;
+            let &(member, _) = self.end_keys.iter().find(|key| !shown.end_keys.contains(key))?;
             Some(Withdrawal { member, serial: shown.serial, witness })
         })
     }
@@ -100,9 +98,9 @@ impl ByHand {
     fn known(&self, peer: NodeId) -> u64 {
         self.shown.get(&peer).map_or(self.serial, |shown| shown.serial)
     }
+}
 
-    fn far_keys_in(&self, charter: &Charter) -> Vec<(NodeId, PublicKey)> {
-        let accepted = self.far_end.into_iter().flat_map(|end| charter.accepted_of_end(end));
-        accepted.map(|it| (it.unverified().node, it.unverified().keys.signing)).collect()
-    }
+fn end_keys_in(charter: &Charter) -> Vec<(NodeId, PublicKey)> {
+    let accepted = [NodeId::SENDER, NodeId::RECEIVER].into_iter().flat_map(|end| charter.accepted_of_end(end));
+    accepted.map(|it| (it.unverified().node, it.unverified().keys.signing)).collect()
 }

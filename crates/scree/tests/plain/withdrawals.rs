@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpListener;
+use std::path::Path;
 use std::{fs, thread};
 
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -349,6 +350,11 @@ fn nor_if_that_neighbour_is_silent_for_longer() {
     restore_beside_a_thief(Restore::Copy, await_thief_or_doubt);
 }
 
+#[test]
+fn nor_if_its_backup_is_put_back_in_place() {
+    restore_beside_a_thief(Restore::InPlace, await_thief_or_doubt);
+}
+
 /// See `journal/bugs/restored-endpoint-trusts-a-retired-key.md`.
 #[test]
 #[should_panic(expected = "the retired key has counted")]
@@ -361,6 +367,7 @@ fn await_thief_or_doubt(mesh: &Mesh) {
         let status = mesh.status("receiver");
         status["synced_through"] == 2 || status["findings"][0]["reason"] == "membership_unconfirmed"
     });
+    thread::sleep(SILENCE_WAIT);
 }
 
 #[test]
@@ -414,13 +421,59 @@ fn a_restored_endpoint_takes_nothing_under_a_key_that_was_retired_by_hand() {
     assert_eq!(mesh.status("receiver")["synced_through"], 1);
 }
 
+#[test]
+fn a_restored_group_gives_nothing_new_to_its_own_member_that_was_retired_by_hand() {
+    let (mut mesh, [restored @ .., stolen]) = (Mesh::init_with_members(3), RECEIVERS);
+    open_office(&mesh);
+    mesh.start_groups();
+    mesh.succeed("send", "first\n");
+    mesh.await_whole(RECEIVERS);
+    restored.into_iter().for_each(|member| mesh.kill(member));
+    keygen(&mesh, "spare");
+    member(&mesh, &format!("replace {stolen} --key spare.pub"));
+    for relay in ["r1", "r3"] {
+        mesh.succeed(&install(relay), "");
+        mesh.hang_up(relay, "reloaded");
+    }
+    for member in restored {
+        mesh.copy_folder(&mesh.path(member), &mesh.path("backup"));
+        fs::remove_dir_all(mesh.path(member))
+            .and_then(|()| fs::rename(mesh.path("backup"), mesh.path(member)))
+            .unwrap();
+        mesh.start(member);
+    }
+    wait_until("they say so", || {
+        restored.iter().all(|it| mesh.status(it)["findings"][0]["reason"] == "membership_behind")
+    });
+    mesh.fail("send --patience 10", "second\n", "");
+    assert_eq!(mesh.status(stolen)["synced_through"], 1);
+}
+
 #[derive(PartialEq)]
 enum Restore {
     Copy,
     /// It has a later charter of a fork.
     ForkedCopy,
+    /// Only the files that have changed since are written.
+    InPlace,
     /// Its files are the very ones that it has had.
     Snapshot,
+}
+
+/// As `rsync --delete` does.
+fn put_back_in_place(backup: &Path, folder: &Path) {
+    let names = |folder| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name());
+    for added in names(folder).filter(|name| !backup.join(name).exists()).map(|name| folder.join(name)) {
+        fs::remove_file(&added).or_else(|_| fs::remove_dir_all(&added)).unwrap();
+    }
+    for (from, to) in names(backup).map(|name| (backup.join(&name), folder.join(&name))) {
+        if from.is_dir() {
+            fs::create_dir_all(&to).unwrap();
+            put_back_in_place(&from, &to);
+        } else if fs::read(&from).ok() != fs::read(&to).ok() {
+            fs::copy(from, to).unwrap();
+        }
+    }
 }
 
 fn put_back_receiver(mesh: &Mesh) {
@@ -453,7 +506,10 @@ fn restore_beside_a_thief(restore: Restore, silence: impl FnOnce(&Mesh)) {
     wait_until("r1 has it", || mesh.log("r1").contains("took a published change"));
     // Or r0 would tell the thief's path.
     ["receiver", "r0"].into_iter().for_each(|node| mesh.kill(node));
-    put_back_receiver(&mesh);
+    match restore {
+        Restore::InPlace => put_back_in_place(&mesh.path("backup"), &mesh.path("receiver")),
+        _ => put_back_receiver(&mesh),
+    }
 
     mesh.signal("r1", Signal::STOP);
     ["r2", "r3", "sender"].into_iter().for_each(|node| mesh.start(node));
