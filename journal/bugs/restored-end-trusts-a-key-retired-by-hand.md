@@ -28,3 +28,9 @@ Only the other end's keys had been compared, and now both ends' are. The stolen 
 that word now only ends the wait for silent ones. The test is `a_restored_group_gives_nothing_new_to_its_own_member_that_was_retired_by_hand`.
 
 Such a member still shares with that machine what the group already has. One that comes from a snapshot of its disk can still be let go by it, and then only reports `membership_behind`.
+
+## A regression of that fix
+
+The drill `rotation` stopped: it retires keys by hand in any order, restarts endpoints meanwhile, and demands that the stream move after each step. An endpoint that had only restarted waited for its charter.
+A withdrawal that leaves the member another key known to the endpoint now holds only one on copied folders. Any other reports `membership_behind`, and goes on, so one from a snapshot takes the old key until it has its charter.
+The test is `the_end_of_a_rotation_by_hand_holds_an_endpoint_that_is_restored_but_none_that_restarts`.

@@ -86,7 +86,8 @@ impl Unstarted {
     ) -> Result<Handle> {
         let (standing, Unstarted { handle, called, courier }) = (config.standing()?, self);
         let mut gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
-        gossip.set_restored(original::is_copy(config, &standing.charter));
+        let began_as_copy = original::is_copy(config, &standing.charter);
+        gossip.set_restored(began_as_copy);
         process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
         // A relay shuts nobody out, and on crowded cores its work can take long.
         let is_relay = config.node.is_relay();
@@ -96,6 +97,7 @@ impl Unstarted {
             at_keys: errands("the charter and the keys"),
             at_copies: errands("the anchor, `published` or the data folder"),
             has_lasting_roster: has_lasting_roster(config, &standing),
+            began_as_copy,
             is_stored: false,
             has_copy: true,
             is_applied: standing.charter == identity.charter
@@ -217,6 +219,7 @@ pub(crate) struct Reloader {
     config: Config,
     apply: Apply,
     on_informed: Option<(IsVouchedFor, Box<dyn FnOnce() + Send>)>,
+    began_as_copy: bool,
     /// In all places, and in any.
     is_stored: bool,
     has_copy: bool,
@@ -284,7 +287,8 @@ impl Reloader {
             self.gossip.set_restored(false);
         }
         self.complain(IS_COPY, self.check_unawaited());
-        let is_current = self.complain(LACKS_CHARTER, self.check_no_withdrawal());
+        self.complain(LACKS_CHARTER, self.check_no_withdrawal());
+        let is_current = !self.is_held_by_withdrawal();
         let is_informed = self.on_informed.is_some() && self.gossip.is_informed() && !self.has_refused_a_retirement();
         let Some((_, then)) = self.on_informed.take_if(|_| is_informed && is_current) else { return };
         let awaited = self.gossip.awaited_neighbours();
@@ -316,9 +320,14 @@ impl Reloader {
         Ok(())
     }
 
+    /// A rotation by hand must not stop the stream, even if an endpoint restarts before its turn.
+    fn is_held_by_withdrawal(&self) -> bool {
+        self.on_informed.is_some() && self.gossip.withdrawal().is_some_and(|it| self.began_as_copy || !it.ends_rotation)
+    }
+
     fn check_no_withdrawal(&self) -> Result<()> {
-        let Some(Withdrawal { member, serial, witness }) = self.gossip.withdrawal() else { return Ok(()) };
-        let meanwhile = if self.on_informed.is_some() { ". Until then it carries nothing" } else { "" };
+        let Some(Withdrawal { member, serial, witness, .. }) = self.gossip.withdrawal() else { return Ok(()) };
+        let meanwhile = if self.is_held_by_withdrawal() { ". Until then it carries nothing" } else { "" };
         bail!(
             "{witness} has been given charter {serial}, which withdraws a key of the {member}. Give this endpoint its \
              newest charter with `scree install --charter` and reload it, or publish at its address{meanwhile}"

@@ -18,6 +18,8 @@ pub struct Withdrawal {
     pub serial: u64,
     /// Whose charter that is.
     pub witness: NodeId,
+    /// The member keeps another key that counts here too.
+    pub ends_rotation: bool,
 }
 
 #[derive(Default)]
@@ -88,11 +90,16 @@ impl ByHand {
         Ok(is_news)
     }
 
+    /// One that ends no rotation, if there is such.
     pub fn withdrawal(&self) -> Option<Withdrawal> {
-        self.shown.iter().find_map(|(&witness, shown)| {
-            let &(member, _) = self.end_keys.iter().find(|key| !shown.end_keys.contains(key))?;
-            Some(Withdrawal { member, serial: shown.serial, witness })
-        })
+        let all = self.shown.iter().flat_map(|(&witness, shown)| {
+            let stays = |key: &&(NodeId, PublicKey)| shown.end_keys.contains(key);
+            self.end_keys.iter().filter(move |key| !stays(key)).map(move |&(member, _)| {
+                let ends_rotation = self.end_keys.iter().filter(stays).any(|&(holder, _)| holder == member);
+                Withdrawal { member, serial: shown.serial, witness, ends_rotation }
+            })
+        });
+        all.min_by_key(|it| it.ends_rotation)
     }
 
     fn known(&self, peer: NodeId) -> u64 {

@@ -352,7 +352,8 @@ fn a_neighbour_shows_an_endpoint_a_charter_that_it_has_had_by_hand_and_a_later_f
         world.run(5);
         world.restart_on_empty_disk(NodeId::RECEIVER);
         world.run_until(2, is_informed);
-        let expected = is_withdrawn.then_some(Withdrawal { member: NodeId::SENDER, serial: 2, witness: R0 });
+        let expected =
+            is_withdrawn.then_some(Withdrawal { member: NodeId::SENDER, serial: 2, witness: R0, ends_rotation: false });
         assert_eq!(world.nodes[NodeId::RECEIVER.index()].withdrawal(), expected);
 
         let before = world.sent_bytes[&(R0, NodeId::RECEIVER)];

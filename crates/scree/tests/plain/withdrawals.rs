@@ -422,6 +422,30 @@ fn a_restored_endpoint_takes_nothing_under_a_key_that_was_retired_by_hand() {
 }
 
 #[test]
+fn the_end_of_a_rotation_by_hand_holds_an_endpoint_that_is_restored_but_none_that_restarts() {
+    let mut mesh = enrolled_mesh("tcp");
+    mesh.succeed("send", "first\n");
+    rekey(&mesh, &["sender"]);
+    publish_to_all(&mesh, "");
+    member(&mesh, "retire sender");
+    for node in ["sender", "r1"] {
+        mesh.succeed(&install(node), "");
+        mesh.hang_up(node, "reloaded");
+    }
+    let words = |mesh: &Mesh| mesh.status("receiver")["findings"][0]["words"].to_string();
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    mesh.succeed("send", "second\n");
+    wait_until("it says what it lacks", || words(&mesh).contains("lacks a later charter"));
+
+    mesh.kill("receiver");
+    mesh.copy_folder(&mesh.path("receiver"), &mesh.path("backup"));
+    put_back_receiver(&mesh);
+    mesh.start("receiver");
+    wait_until("it waits", || words(&mesh).contains("Until then it carries nothing"));
+}
+
+#[test]
 fn a_restored_group_gives_nothing_new_to_its_own_member_that_was_retired_by_hand() {
     let (mut mesh, [restored @ .., stolen]) = (Mesh::init_with_members(3), RECEIVERS);
     open_office(&mesh);
