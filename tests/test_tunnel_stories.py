@@ -194,8 +194,8 @@ def test_commands_of_several_connections_keep_their_order_while_the_line_is_full
     tunnel = Tunnel(stack, mesh, *PATIENT)
     (reports, _), (first, _), (second, _) = [tunnel.join() for _ in range(3)]
     mesh.inject("pause", nodes=RELAYS)
-    for _ in range(100):
-        reports.sendall(b"voltage")
+    for end in [reports] * 100 + [first] * 30:
+        end.sendall(b"voltage")
         time.sleep(0.005)
     commands = [b"command %d" % number for number in range(5)]
     for end, command in zip([first, second, first, None, second], commands):

@@ -29,3 +29,6 @@ So a confirmation beyond the bound now has to be `on_purpose`, a read without a 
 ## Cost
 
 If a rollback's reach is unknown, a gateway whose store is right needs a `scree confirm`. After a lost site, the status warns until a gateway has begun or the name is reset.
+
+A later test found that an `--exec` reader without a lease was refused its own unconfirmed mark after it had rightly begun before the rollback. It had confirmed that mark as a gateway does.
+Now only an exclusive read does so, as `a_shared_reader_that_has_begun_before_a_rollback...` shows. **Open:** an operator's look under a pipeline's name ends the bound for that pipeline (`nor_does_a_pipeline_after_a_look_under_its_name`).

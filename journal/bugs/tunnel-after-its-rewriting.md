@@ -11,6 +11,8 @@
 | With a limit of 250 ms, one unanswered call could reset the open connections. | They waited 200 ms for it. | They wait a tenth of the limit at most. | `a_call_that_the_target_ignores_leaves_other_connections_most_of_their_time` |
 | Transfers both ways on 500 kbit/s were reset after some 20 s. | Receipts came up to 1.4 s apart, and those gaps added up as outages. | On a line that is always slow, a gap counts only from twice the usual wait, or half the limit. Three runs of a minute then held. | `receipts_that_come_in_bursts_neither_overfill_a_line_nor_pass_for_outages` |
 
+A second test then found that 15 short writes made a connection a transfer, which another's command passed, since each write counted 128 bytes more. That cost now counts only while over 512 parts wait. The first test in the table covers it.
+
 **Tried and dropped.** Scaling the budget down by how late its receipts were made the model's queue longer, and the real runs did not need it.
 
 **Open.** On a line of 250 kbit/s, a transfer is reset within seconds, as it is with 2c3666fd. So is one on 1 Mbit/s with a limit of 1 s, which 2c3666fd carries. There the mesh took 1.3 s to save the first 16 KiB,

@@ -10,10 +10,13 @@ use crate::clock::Time;
 use crate::frame::{ConnectionId, Part};
 use crate::limits::PIECE_COST;
 
+/// Beyond this many parts each counts with its cost, so that chatty connections cannot make the line long.
+const SHORT_PARTS_MAX: usize = 512;
+
 pub struct Lineup {
     parts: VecDeque<Waiting>,
-    /// What each connection has here, with each piece's cost.
-    costs: BTreeMap<ConnectionId, usize>,
+    /// The parts and the bytes that each connection has here.
+    loads: BTreeMap<ConnectionId, (usize, usize)>,
     /// It counts parts in place of bytes.
     ages: Ages,
 }
@@ -27,7 +30,7 @@ struct Waiting {
 
 impl Lineup {
     pub fn new(now: Time) -> Lineup {
-        Lineup { parts: VecDeque::new(), costs: BTreeMap::new(), ages: Ages::new(now) }
+        Lineup { parts: VecDeque::new(), loads: BTreeMap::new(), ages: Ages::new(now) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -35,14 +38,16 @@ impl Lineup {
     }
 
     pub fn cost_of(&self, connection: ConnectionId) -> usize {
-        self.costs.get(&connection).copied().unwrap_or(0)
+        let part_cost = if self.parts.len() > SHORT_PARTS_MAX { PIECE_COST } else { 1 };
+        self.loads.get(&connection).map_or(0, |(parts, bytes)| parts * part_cost + bytes)
     }
 
     pub fn push(&mut self, now: Time, connection: ConnectionId, age: Duration, part: Part) {
         if self.is_empty() {
             self.ages = Ages::new(now);
         }
-        *self.costs.entry(connection).or_default() += cost(&part);
+        let (parts, bytes) = self.loads.entry(connection).or_default();
+        (*parts, *bytes) = (*parts + 1, *bytes + bytes_in(&part));
         self.parts.push_back(Waiting { connection, part, age, queued_at: now });
     }
 
@@ -56,9 +61,9 @@ impl Lineup {
     /// With its age by now. All of an opening's wait counts, since its caller is served in time or not at all.
     pub fn pop(&mut self, now: Time) -> Option<(ConnectionId, Duration, Part)> {
         let Waiting { connection, part, age, queued_at } = self.parts.pop_front()?;
-        match self.cost_of(connection) - cost(&part) {
-            0 => self.costs.remove(&connection),
-            rest => self.costs.insert(connection, rest),
+        match self.loads[&connection] {
+            (1, _) => self.loads.remove(&connection),
+            (parts, bytes) => self.loads.insert(connection, (parts - 1, bytes - bytes_in(&part))),
         };
         let (stalled, waited) = (self.ages.take(now, 1), now - queued_at);
         Some((connection, age + if matches!(part, Part::Open) { waited } else { stalled.min(waited) }, part))
@@ -66,7 +71,7 @@ impl Lineup {
 
     /// Says whether the connection's opening was still here.
     pub fn remove(&mut self, connection: ConnectionId) -> bool {
-        if self.costs.remove(&connection).is_none() {
+        if self.loads.remove(&connection).is_none() {
             return false;
         }
         let is_unopened = self.parts.iter().any(|it| it.connection == connection && matches!(it.part, Part::Open));
@@ -75,6 +80,6 @@ impl Lineup {
     }
 }
 
-fn cost(part: &Part) -> usize {
-    PIECE_COST + if let Part::Bytes(bytes) | Part::Urgent(bytes) = part { bytes.len() } else { 0 }
+fn bytes_in(part: &Part) -> usize {
+    if let Part::Bytes(bytes) | Part::Urgent(bytes) = part { bytes.len() } else { 0 }
 }

@@ -155,6 +155,23 @@ fn the_status_and_the_reset_name_the_way_back_and_no_reader_begins_beyond_it() {
     }
 }
 
+#[test]
+fn a_shared_reader_that_has_begun_before_a_rollback_goes_on_from_a_mark_that_it_has_not_confirmed() {
+    let mut plant = Plant::new();
+    plant.carry_out("tuesday", 10);
+    plant.restore("first");
+    let mesh = &plant.0;
+    mesh.succeed("send", "a\nb\nc\n");
+    let read = |mark: &str| format!("read --at {} --as scada --marks --after {mark}", mesh.api("receiver"));
+    mesh.fail(&read(&plant.mark()), "", "scree reset-reader");
+    let lines = mesh.succeed("read --marks", "");
+    let marks = lines.lines().map(|it| it.split('\t').next().unwrap()).collect_vec();
+    mesh.succeed("reset-reader scada", "");
+    mesh.succeed(&read(marks[2]), "");
+    // With nothing left to carry out, its only confirmation is of that mark.
+    mesh.succeed(&format!("{} --exec sh gateway", read(marks[5])), "");
+}
+
 /// Known issue. Nothing tells an operator's look from the start of the name's own pipeline.
 #[test]
 #[should_panic(expected = "the pipeline has begun beyond the rollback")]

@@ -70,6 +70,7 @@ impl Program {
         };
         let warden = helper("ward").arg("--").args(&options.exec).stdin(input).stdout(Stdio::piped()).spawn();
         let warden = warden.context("cannot start the process that ends the program with this one")?;
+        let is_exclusive = options.exclusive;
         // The last run may have ended before it had confirmed what this one goes on after.
         let opening = options.after.clone().filter(|it| it.mark.is_some()).map(|it| Place { token: None, ..it });
         let ((done, to_confirm), (report, signal)) = (watch::channel(opening), watch::channel(None));
@@ -87,7 +88,8 @@ impl Program {
         let (reader, mut signalled) = (options.reader.clone(), signal.clone());
         let supervision = tokio::spawn(async move {
             let confirmations = async {
-                let outcome = OptionFuture::from(reader.map(|reader| confirm(channel, reader, to_confirm))).await;
+                let outcome =
+                    OptionFuture::from(reader.map(|reader| confirm(channel, reader, is_exclusive, to_confirm))).await;
                 outcome.unwrap_or(Ok(())).inspect_err(|_| supervisor.ledger.end())
             };
             let (mut work, mut confirmations) = (pin!(supervisor.run(warden, done)), pin!(maybe_done(confirmations)));
@@ -237,7 +239,12 @@ async fn await_exit(warden: &mut Child) -> Result<()> {
 }
 
 /// Each confirmation takes a sync, so it is of the latest mark only.
-async fn confirm(channel: Channel, reader: String, mut done: watch::Receiver<Option<Place>>) -> Result<()> {
+async fn confirm(
+    channel: Channel,
+    reader: String,
+    is_exclusive: bool,
+    mut done: watch::Receiver<Option<Place>>,
+) -> Result<()> {
     // The last client repeats its confirmation while the next mark is awaited.
     let (mut _last, mut outcome) = (None, Ok(()));
     let opening = done.borrow().as_ref().map(|it| it.position);
@@ -247,7 +254,7 @@ async fn confirm(channel: Channel, reader: String, mut done: watch::Receiver<Opt
         let request = ReadRequest {
             reader: reader.clone(),
             // What was done before this run may be confirmed even while another holds the lease.
-            exclusive: token.is_none() && opening == Some(position),
+            exclusive: is_exclusive && token.is_none() && opening == Some(position),
             done_through: Some(position),
             after: mark,
             fencing_token: token.unwrap_or_default(),
