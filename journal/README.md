@@ -13,7 +13,7 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 ## Where the work stands
 
 [The figures of 0.6.0](figures-0.6.0.md) give its targets with their results, and what stands in the way. [Its last check](last-check-0.6.0.md) and [its storms](last-check-0.6.0-storms.md) answer [each promise](promises-0.6.0.md).
-[The list of bugs](bugs/README.md) says which are left. The largest gap is [the waits under a long attack](last-check-0.6.0.md#the-soak).
+[The list of bugs](bugs/README.md) says which are left. [Where the mending stands](mending-0.6.0.md) covers the work since 0.6.0, with its decisions.
 
 The rest of this section describes cdcd9d7f, as do [the final figures](final-figures.md) and [the last check](last-check.md) of that time.
 
@@ -276,6 +276,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [The tests that lost lines since c8e918b0](changed-tests/since-c8e918b0.md). Five had been eased, and four are tightened.
 - Tests that changed with [the last nine fixes](changed-tests/the-last-nine.md), with [runs, busy links and chores](changed-tests/runs-patience-and-chores.md), and with [rest and patience](changed-tests/resting.md).
 - [Attacking streams in groups, and the last nine fixes](attacking-streams-in-groups.md). A lost line in a pipe, a follower's wrong answer, and a drain that relays can hold up.
+- [Second readings of the tests that changed since 0.6.0](changed-tests/since-0.6.0.md).
 - [The receiver's floods](the-receivers-floods.md). Stalls of the main job that a note after each conviction caused.
 - [Cheaper planning](cheaper-planning.md). The same decisions for less CPU, and why the clients are back on two threads.
 - [Three regressions of the router](three-regressions.md). A slow path, the search's brake and a lone path.

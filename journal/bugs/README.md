@@ -5,26 +5,44 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
-
-[The lesser ones, case by case](case-by-case.md), have their figures. What is the doing of kafka-python, librdkafka, [kafkajs](../the-last-nine.md#kafkajs),
-[a filter behind a pipe](../the-last-nine.md#lines-in-a-pipe), [another program's writes to it](../one-read-at-a-time.md#what-is-left) or SIGKILL is [among the limits](../../docs/promises.md#limits-of-the-clients-and-the-kernel).
+Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those that are filed as limits, and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+[The lesser ones, case by case](case-by-case.md), have their figures. [Where the mending stands](../mending-0.6.0.md) says what has been checked since 0.6.0, and what has not.
 
 | kind | bug | test | next |
 |---|---|---|---|
-| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py` | no disk knows of the takeover; the libraries repeat, and `scree read` [waits](../the-last-nine.md#a-takeover-that-a-restore-forgets) |
+| loss | [a restored receiver keeps a displaced holder](restored-receiver-has-two-holders.md), if its successor took over unseen and died | `UNSEEN` in `tests/test_handovers.py` | two mends failed: no disk knows of the takeover. The libraries repeat, and `scree read` [waits](../the-last-nine.md#a-takeover-that-a-restore-forgets) |
 | loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | `nor_does_it_without_one` | mended [within parity's reach](../local-parity.md), and by `scree scan` |
-| loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | `and_those_that_it_has_listed_while_the_receiver_was_away` | only under a warning: [the status and the drain wait for it](../the-last-nine.md#evidence-that-has-not-crossed) |
-| wrong | [without a bookmark, a name's counts can pass for a call's own](../comparing-repeats.md) | `nor_is_one_whose_message_was_lost_on_the_way` | [refused once the name is seen to be shared](../the-last-nine.md#plain-counts); bookmarks close it |
-| security | [an endpoint that is restored whole trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_that_neighbour_is_silent_for_longer` | [a bound in time](../asking-at-each-start.md), which [signed answers would not lift](../the-last-nine.md#a-restored-endpoint) |
-| security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | `an_upgrade_ends_a_fork_that_the_endpoint_had_taken` | [later ones are refused](../the-last-nine.md#forks-of-040) |
+| loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | `and_those_that_it_has_listed_while_the_receiver_was_away` | only under a warning, since [the silent cases are mended](evidence-is-lost-without-a-warning.md) |
+| loss | [a Kafka consumer that reconnects while it asks for the latest offset begins late](../readers-starts.md) | `test_a_kafka_consumer_that_reconnects_is_told...` | nothing in its second question shows that it is a repeat |
+| loss | [a look under a pipeline's name lifts its refusal after a rollback](rollback-runbook-skips-commands.md) | `nor_does_a_pipeline_after_a_look_under_its_name` | mended for exclusive gateways |
+| loss | [what only a single receiver keeps has one copy while the status is 0](single-copy-passes-for-redundant.md) | **none** that fails | the status names it, and the scan fails |
+| loss, as a limit | [a cut-off sender, or a replaced majority, accepts what is never output](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | it was never reported as saved, and can be salvaged |
+| loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | **none** | not tried: a neighbour could keep an end's last signed position |
+| loss, as a limit | [kafka-python goes on behind an expired record](kafka-producer-goes-on-after-a-failed-record.md) | **none** | the record never reaches Scree |
+| loss, as a limit | [SIGKILL cuts the last line in a file](killed-read-cuts-a-line-in-a-file.md) | **none** | the next read refuses to append |
+| loss, as a limit | [the only copy goes](../../docs/promises.md#limits-of-any-system), as an unsaved message with a single sender's machine | **none** | groups keep a second |
+| wrong | [a program outlives a read that is killed with its warden, or runs as another user](programs-slip-from-the-warden.md) | `BOTH` in `tests/test_leases.py` | mended for either process alone, and for wrappers |
+| wrong | [a filter, a stop of both processes or another writer defeats the take-back from a pipe](beyond-the-pipe.md) | `BEYOND_THE_PIPE` in `tests/test_leases.py` | exclusive reads have no pipe any more |
+| wrong | [kafkajs reorders overlapping sends under long retry times](kafkajs-retry-reorders-records.md) | `test_a_send_that_sleeps_through_the_probe...` | a refusal would end every correct kafkajs producer |
+| wrong | [a new librdkafka group that loses its partition jumps to an end](librdkafka-restarts-a-partition-after-a-late-end.md) | `LATE_END` in `tests/test_kafka_starts.py` | mended for groups in `readers` |
+| wrong | a consumer with a new Kafka group's `client.id` is told that group's older end; **new with a fix** | `readers/kafka-new-group-gives-others-an-old-end.py` | not tried; the old bug, [a skipped backlog](new-kafka-group-skips-an-outages-backlog.md), was worse |
+| wrong | [a tunnel that is frozen with its clock delivers old bytes](tunnel-delivers-old-bytes.md) | **none** | no program can see such a freeze |
+| wrong | [a backup of format 6 that lacks `main` passes `--verify`](verify-passes-a-damaged-backup.md) | **none** | it looks like one of a single stream |
+| security | [an endpoint from a snapshot, or from a backup of 0.6.0, trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_it_comes_from_a_snapshot_meanwhile` | mended for copies; a snapshot has a restart's bytes |
+| security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | `an_upgrade_ends_a_fork_that_the_endpoint_had_taken` | only a warning, `membership_unproven` |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
-| slow | [the waits grow for a quarter of an hour under a moving attack](../last-check-0.6.0.md#the-soak), and more than at c8e918b0; `evidence_uncopied` then shows most of the time | **none**; `bench/soak` measures it | play it without exclusions; find why the router keeps to one lane |
-| stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, or if its volume hangs at a start | **none** | needs an election for the site itself |
-| stop | [a pipeline that does not confirm exits after a restart of the receiver, and kafkajs with its default `maxRetryTime` waits up to 70 s](../the-last-nine.md); **new with fixes** | **none** that fails | going on could skip or reorder |
+| security | [a node that is resumed from a snapshot of its memory repeats itself](memory-snapshot-repeats-serials.md) until its clock is right | **none** that fails | partly mended |
+| security | [a single end without the `revoked` list admits revoked clients](playbook-gives-a-new-member-no-revocations.md) | **none** | members compare their lists; the two ends may have different authorities |
+| security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-end-trusts-a-key-retired-by-hand.md#a-member-of-its-own-group) | **none** | it gets nothing new; the rest was not tried |
+| security, as a limit | [no forward secrecy](../membership-lineage.md) | **none** | not tried; it needs a fresh exchange in the ends' handshake |
+| security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | **none** | not tried |
+| slow | [memory still grows under a moving attack, and the p99 is 111 to 127 ms against a target of 110](../long-attack.md) | **none**; `bench/soak` measures it | the waits are level for 14 minutes; play 30 |
+| stop | what independent tests have found at the limits, behind proxies, between members, in the mesh and in the runbooks | the scripts in `tests/open_bugs`; [known issues](../../docs/known-issues.md) describes each | not tried |
+| stop | [Kafka reads nothing from a receiver that has restarted without a sender](kafka-reads-nothing-without-a-sender.md), and [new groups are refused needlessly](new-kafka-groups-are-refused-needlessly.md) | in `tests/test_kafka_offsets.py` and `tests/test_kafka_starts.py` | |
+| stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, and for 10 s if its volume hangs at a start | **none** | needs an election for the site itself |
+| stop | [kafkajs with its default `maxRetryTime` waits up to 70 s](kafkajs-retry-reorders-records.md) | `test_a_chained_producer_with_the_default_pauses...` | going on could reorder |
 | stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
-| stop | [replaced members elect if a config goes back too](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | [a limit of the design](../../docs/promises.md#limits-of-screes-design); what they accept can be salvaged |
 | stop | [a move while the sender is away, or of all members at once, passes for a lost site](../planned-moves.md) | **none** | `scree reset-reader` ends it |
 | stop | [a salvage refuses messages whose successors are pruned](../salvage.md) | **none** | |
 | stop | [gateways on the earlier library are refused](earlier-gateways-stop-at-the-new-leases.md) if displaced, or without a mark; **new with a fix** | `test_a_lone_gateway_that_gives_no_done_through...` | serving them could skip commands |
@@ -37,7 +55,7 @@ Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the sto
 | stop | [a clock that leaps ahead refuses TLS clients](known-at-cdcd9d7f.md) (K82) | `EXPIRED` in `tests/test_clocks.py` | it looks like a clock that is put right |
 | stop | [a backup that is too old to be checked stops both ends](../../docs/known-issues.md#recovery) | `a_true_backup_that_is_too_old_to_judge_stops_nothing` | nothing in it can tell |
 | stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md) | named in each | traced; lifting either would admit a real restore or twin |
-| small | [a restored member warns `set_aside` of messages that were saved and pruned](../last-check-0.6.0-storms.md) | **none** | |
+| stop | [a restored member warns `set_aside` of messages that were saved and pruned](../last-check-0.6.0-storms.md), and that now holds up a drain | **none** | |
 | small | [a link never forgets its shortest round trip](../bulk-among-stalls.md), so a longer route passes for a queue | **none** | a mend draws all seeded tests anew |
 | small | [a corrupt neighbour adds 20 s to a start](../asking-at-each-start.md); **new with a fix** | **none** | |
 | small | [a dead branch can be called unproven](../unproven-files.md#the-cost) if pruning cannot wait for its backfill; **new with a fix** | **none**; by reading | it was deleted unasked before |
@@ -49,7 +67,6 @@ Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the sto
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
 | small | the status is 0 for a moment after an anchor's folder is moved away | **none** | the anchor is rewritten within 6 s |
-| small | a reload waits while the mount of the node's own folder hangs | **none**; by reading | only TLS files are given up |
 | small | [groups have a median 2 to 6 ms longer than at c8e918b0](../election-timeout.md#on-a-quiet-machine) | **none**; `failover` measures it | not traced |
 | small | [commands wait beside bulk at the full rate or on a line that narrows](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
 | small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
@@ -72,6 +89,8 @@ Worst first: **3 losses, 1 wrong answer and 3 security holes,** and then the sto
 
 **Suspected or seen once, and without a test:**
 
+- Seed 8589934773 of the groups' trial stalls, as it does at 2c3666fd, and seed 8589934592 stopped as `Outdated`. Neither is mended.
+- A round trip of over 10 s between the ends earns messages no age, and the members of a group do not compare their `keep_seconds` and `keep_bytes`. Both are by reading.
 - With no fault, the router "avoided" 7 to 11 of 12 relays within 20 s, on shared cores. The status no longer goes by that.
 - A relay's [bound on kernel buffers](kernel-buffers-have-no-bound.md) does not grow with `guarantee_bytes`.
 - [A roll call](../spare-time.md) makes messages wait 1 to 2 s where 400 relays share three cores.
@@ -143,6 +162,109 @@ A plain call that begins by resending *other* messages [is refused](w11-displace
 ## All files
 
 A bug is fixed unless it is [listed above](#open).
+
+### Found since 2c3666fd
+
+- [A stall at the end of flooding's turn added to the next turn's](a-stall-outlasts-floodings-turn.md)
+- [`add-stream.yml` stopped halfway at a group that had grown](add-stream-fails-at-a-grown-group.md)
+- [`stream adopt` gave the receiver the sender's retention](adopt-gives-the-receiver-the-senders-retention.md)
+- [Messages were pruned up to some seconds early](ages-run-ahead-by-seconds.md)
+- [Backfilled messages stayed for twice `keep_seconds`](backfilled-messages-outlast-keep-seconds.md)
+- [A backup shared its blocks with the log](backup-shares-its-blocks-with-the-log.md)
+- [Lines that `scree read` cannot take back](beyond-the-pipe.md)
+- [A viewer's roll call could hide an objection to a change](census-hides-an-objection.md)
+- [The checks went by `main` alone](checks-go-by-main-alone.md)
+- [A client with an expired or revoked certificate waited for ever](client-waits-with-a-dead-certificate.md)
+- [A clock that is years ahead refuses clients, and nothing named the clock](clock-ahead-refuses-clients.md)
+- [A daemon could not make a client, or lost bytes of its own socket](daemon-cannot-make-a-client.md)
+- [A stream was judged by its site's traffic](dead-far-stream-passes-for-healthy.md)
+- [A disk of the manual's size had no parity, and a brief full disk barred it for an hour](disk-sized-by-the-guide-has-no-parity.md)
+- [One stream's downtime counted as age](downtime-of-one-stream-counts-as-age.md)
+- [The drain, the scan and the status overlooked what a stream lacked](drain-and-status-overlook-what-a-stream-lacks.md)
+- [Evidence could be lost without a warning](evidence-is-lost-without-a-warning.md)
+- [Q60: the status was seldom 0 while convictions went on](evidence-uncopied-never-clears.md)
+- [One of two example consumers failed when both began on a new database](example-consumers-start-together.md)
+- [`--exec` hung when its program asked on the terminal](exec-hangs-at-a-prompt.md)
+- [`--exec` hid why the read had failed](exec-hides-why.md)
+- [An expired authority still admitted its clients](expired-authority-still-admits.md)
+- [A Kafka record that had failed entered the stream behind newer ones](failed-kafka-record-lands-behind-newer-ones.md)
+- [One fenced command stopped both gateways for good](fenced-line-holds-the-lease.md)
+- [A limit on the size of files killed a read into a pipe](file-size-limit-kills-a-read.md)
+- [The floors of further streams misjudged the room](floors-misjudge-the-room.md)
+- [A forked child hung in its name lookup](forked-child-hangs-in-a-lookup.md)
+- [A name's fresh checksums expired with its oldest](fresh-checksums-expire-with-the-oldest.md)
+- [A full receiver could grant no session](full-receiver-grants-no-session.md)
+- [A growth went ahead without one of the streams](growth-after-a-rotation-drops-accepted-messages.md)
+- [Heartbeats dried up behind a backlog, and put off the time limit](heartbeats-in-the-way.md)
+- [A mount that hung held up every revocation and withdrawal](hung-mount-holds-up-a-withdrawal.md)
+- [The IEC 104 example's first call hung now and then](iec-104-example-hangs.md)
+- [Kafka's backlogs on further streams shut out `main`'s clients](kafka-backlogs-shut-out-mains-clients.md)
+- [A Kafka producer hung after a rollback](kafka-producer-hangs-after-a-rollback.md)
+- [Kafka's consumers read nothing from a receiver that has restarted without a sender (open)](kafka-reads-nothing-without-a-sender.md)
+- [A large open file went unscanned for minutes](large-open-file-is-not-scanned.md)
+- [A later charter's note closed only one stream](later-charter-closes-only-one-stream.md)
+- [A healthy gateway lost its lease with a command in hand](lease-ends-in-mid-command.md)
+- [A lease outlasted a suspend](lease-outlasts-a-suspend.md)
+- [Q41: a long attack left the router one lane](long-attack-thins-out-the-mesh.md)
+- [A volume of `main` that hung held up the start of all streams](mains-hung-volume-holds-up-a-start.md)
+- [A member that was restored from before a growth blamed the mesh](member-from-before-a-growth-blames-the-mesh.md)
+- [A member that was down could not compare repeats](member-that-was-down-cannot-compare-repeats.md)
+- [A node that is resumed from a snapshot of its memory repeats itself](memory-snapshot-repeats-serials.md)
+- [A Kafka group in `readers` had two places](named-kafka-group-has-two-places.md)
+- [A named reader with a start hung without a sender, and was refused after a rollback](named-start-hangs-or-is-refused.md)
+- [A new Kafka group with `latest` skipped what was sent while an outage held it up](new-kafka-group-skips-an-outages-backlog.md)
+- ["Now" left out commands that were sent after the reader began](now-skips-what-came-during-an-outage.md)
+- [An old ListOffsets got an error that its version lacks](old-list-offsets-gets-an-error-that-it-lacks.md)
+- [A reader of "oldest" skipped pruned commands in silence](oldest-follows-pruning-without-a-bound.md)
+- [One member's config dropped unconfirmed messages for its whole group](one-member-drops-unconfirmed-messages-for-all.md)
+- [An outage during a backfill counted as age](outage-during-a-backfill-counts-as-age.md)
+- [An overrule named too small a loss](overrule-names-too-small-a-loss.md)
+- [A file that was set aside, renamed or away lost its parity](parity-does-not-follow-its-file.md)
+- [A file that was once backfilled had no working parity](parity-is-dead-after-a-backfill.md)
+- [The scan passed a rotten file, whose parity was then deleted](parity-of-a-rotten-file-is-deleted.md)
+- [A pause of the receiver gave a healthy gateway's command to its standby](paused-receiver-ends-a-lease.md)
+- [A call without a bookmark took another program's message for its own](plain-counts-pass-for-the-callers-own.md)
+- [A planned move refused a name's first gateway](planned-move-refuses-a-names-first-gateway.md)
+- [A replaced member admitted a revoked certificate](playbook-gives-a-new-member-no-revocations.md)
+- [`deploy.yml` succeeded with a node that did not run, and started stopped ones](playbook-succeeds-with-a-node-that-does-not-run.md)
+- [A producer hung after an undone withdrawal](producer-hangs-after-an-undone-withdrawal.md)
+- [A program that was said to be killed worked on beside the standby](programs-slip-from-the-warden.md)
+- [The Python client failed under eventlet](python-under-eventlet.md)
+- [A read went on without its guard](read-without-its-guard.md)
+- [A removed stream's receipt passed for its namesake](receipt-of-a-removed-stream-passes-for-its-namesake.md)
+- [A relay could read the messages of an endpoint on its machine](relay-unit-sees-an-endpoints-messages.md)
+- [A reload succeeded without the node having seen the config](reload-misses-a-swapped-config-folder.md)
+- [`systemctl reload` sent no signal beside a dead disk](reload-revokes-nothing-beside-a-dead-disk.md)
+- [A replaced receiver told Kafka's consumers an old end](replaced-receiver-tells-kafka-an-old-end.md)
+- [A restored end trusted a key that was retired by hand](restored-end-trusts-a-key-retired-by-hand.md)
+- [The hint to resume did not survive a shell](resume-hint-does-not-survive-a-shell.md)
+- [A retired group drew clients from the live one](retired-group-draws-clients.md)
+- [A returning sender group set nothing aside](returning-group-sets-nothing-aside.md)
+- [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
+- [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
+- [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)
+- [`scree send` renewed deadlines behind a backlog](send-renews-deadlines-behind-a-backlog.md)
+- [Messages that only the receiver kept passed for redundant](single-copy-passes-for-redundant.md)
+- [The status hid how long ago the log was last read](status-hides-an-old-scan.md)
+- [Stopping a gateway killed the daemons that its commands had started](stop-kills-daemons.md)
+- [A stopped helper gave a command to two gateways](stopped-helper-ends-a-lease.md)
+- [A stopped stream aged, and was pruned unread](stopped-stream-ages-and-is-pruned-unread.md)
+- [A further stream aged while its site had no leader](stream-ages-while-its-site-has-no-leader.md)
+- [A stream's secret could be open to all users](stream-file-open-to-all.md)
+- [A stream that opened late took another path](stream-that-opens-late-takes-another-path.md)
+- [A stream without a majority kept a broken leader in place](stream-without-a-majority-pins-a-broken-leader.md)
+- [A timeout blamed a sender that had accepted the command](timeout-blames-a-sender-that-answers.md)
+- [Six bugs of the rewritten tunnel](tunnel-after-its-rewriting.md)
+- [A tunnel delivered bytes that were older than its limit](tunnel-delivers-old-bytes.md)
+- [A tunnel dropped an urgent byte](tunnel-drops-an-urgent-byte.md)
+- [A tunnel dropped bytes when a socket failed](tunnel-drops-bytes-at-a-sockets-error.md)
+- [A tunnel held callers and places that it could not serve](tunnel-holds-callers-and-places.md)
+- [A tunnel reset connections that shared a narrow line](tunnel-overfills-a-shared-line.md)
+- [A tunnel reordered the commands of successive connections](tunnel-reorders-connections.md)
+- [The unit kept all streams down for one disk](unit-stops-what-the-program-would-serve.md)
+- [`scree backup --verify` passed backups that were damaged or lacked `main`](verify-passes-a-damaged-backup.md)
+- [A client that could only read moved a Kafka group's start](viewer-moves-a-kafka-groups-start.md)
+- [A vouch at a sender group deleted the only copy](vouch-at-a-sender-group-deletes-the-only-copy.md)
 
 ### Found since c8e918b0
 

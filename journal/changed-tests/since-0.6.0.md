@@ -1,0 +1,19 @@
+# Second readings of the tests that changed since 0.6.0
+
+Three readers who had not made the changes compared the diffs from 2c3666fd. They did not run the tests.
+
+| Change | Verdict | Since then |
+|---|---|---|
+| [Exclusive reads need `--exec`](exclusive-needs-exec.md) | As strict, but the test of a planned move no longer showed that a confirmation from before the move comes along | Not checked again |
+| The eight ported scripts of those reads | Six are as strict. One checks `--exec` where `scree confirm` had the bug, and the standby pipeline's tests nothing of its bug | That one counts as retired, since its pipeline is refused |
+| [Kafka's expected failures](kafkas-expected-failures.md) | Two are as strict. librdkafka's would have hidden a skip | Only the replay is expected now |
+| [The oldest message and pruning](oldest-and-pruning.md) | Weaker: a reader that was always refused would pass | The pruning is bounded, and a refusal fails |
+| [A start beyond a rollback](start-beyond-a-rollback.md) | As strict | |
+| [Parity is no cache](parity-is-no-cache.md) | As strict or stricter. But most stories of full disks and dead sectors run without parity, and the check of last copies uses the product's own reader | Open |
+| [A stall across turns](a-stall-across-turns.md) | As strict | |
+| [Restored copies](restored-copies.md), the first two rows | Stricter. The neighbour wakes as soon as the status warns, so a later lapse would pass | It stays silent for 3 s more |
+| [Plain counts](plain-counts.md) | As strict with the option. The default has two tests, and none with a catch-up, a cut-off sender or pruning | Open: play the safety cases under both settings |
+| A dead disk under systemd | As strict once the upgrade removes `ReadWritePaths` | The changelog has that step |
+| The programs that the units run | Fair, but it misses those inside `sh -c`, and the third unit | Not checked again |
+
+Nobody else has read [the time since a backup](time-since-a-backup.md), the other rows of the restored copies, or the column on the right.
