@@ -26,7 +26,9 @@ def lists_all(admin: str, cases: list[str]) -> bool:
 
 
 def convict_without_mains_folders(stack: ExitStack, folder: Path) -> tuple[Mesh, list[str]]:
-    routes = [["sender", relay, "receiver"] for relay in RELAYS]
+    # So many that the receiver does not convict them all before the sender convicts one.
+    relays = [f"r{number}" for number in range(12)]
+    routes = [["sender", relay, "receiver"] for relay in relays]
     mesh = Mesh(stack, folder, routes, 1000, streams={"history": {"from": "sender", "class": "live"}})
     site, table = folder / "mesh/sender", "[endpoint.streams.history]\n"
     mesh.await_findings()
@@ -45,9 +47,9 @@ def convict_without_mains_folders(stack: ExitStack, folder: Path) -> tuple[Mesh,
         return re.findall(r'evidence="([^"]+)"', (site / "log").read_text())
 
     with scree.Producer(mesh.sender_api, "desk", stream="history") as producer:
-        mesh.inject("corrupt", relays=RELAYS, **{"as": {"kind": "cook", "one_in": 20}})
+        mesh.inject("corrupt", relays=relays, **{"as": {"kind": "cook", "one_in": 20}})
         eventually(lambda: [producer.send(bytes(1000)) for _ in range(50)] and convicted())
-        mesh.inject("heal", relays=RELAYS)
+        mesh.inject("heal", relays=relays)
     return mesh, convicted()
 
 
@@ -59,12 +61,13 @@ def test_what_a_sender_finds_without_mains_folders_reaches_the_receiver(stack: E
 def test_it_also_outlasts_a_crash_while_the_receiver_is_away(stack: ExitStack, folder: Path) -> None:
     (mesh, cases), site = convict_without_mains_folders(stack, folder), folder / "mesh/sender"
     mesh.inject("kill", nodes=["receiver"])
-    eventually(lambda: any(it.stat().st_size > 0 for it in site.glob("history-anchor/cases/*")))
+    # The receiver's cases can get there first.
+    eventually(lambda: any(bytes.fromhex(cases[-1]) in it.read_bytes() for it in site.glob("history-anchor/cases/*")))
     mesh.inject("kill", nodes=["sender"])
     (site / "data").unlink()
     (site / "away").rename(site / "data")
     mesh.inject("start", nodes=["sender"], disk="kept")
-    eventually(lambda: any(lists_all(mesh.sender_admin, [case]) for case in cases))
+    eventually(lambda: lists_all(mesh.sender_admin, cases))
 
 
 def test_a_conviction_is_no_finding_and_is_listed_only_once_the_receiver_has_it(stack: ExitStack, folder: Path) -> None:

@@ -422,7 +422,9 @@ def test_the_receiver_counts_its_own_suspend_in_a_heartbeats_age(
 
     suspender = Suspender(folder)
     kill(plant, "receiver")
-    receiver = start(stack, plant.command("receiver"), env=suspender.environment, stderr=subprocess.DEVNULL)
+    # It runs on through a long suspend only if an earlier one has just made it start again.
+    environment = suspender.environment | {"SCREE_AFTER_LEAP": "1"}
+    receiver = start(stack, plant.command("receiver"), env=environment, stderr=subprocess.DEVNULL)
     send(plant, 1)
     channel = stack.enter_context(grpc.insecure_channel(plant.receiver_api))
     poll = channel.unary_unary("/scree.v1.Receiver/Poll", PollRequest.SerializeToString, PollResponse.FromString)

@@ -16,4 +16,6 @@ Three readers who had not made the changes compared the diffs from 2c3666fd. The
 | A dead disk under systemd | As strict once the upgrade removes `ReadWritePaths` | The changelog has that step |
 | The programs that the units run | Fair, but it misses those inside `sh -c`, and the third unit | Not checked again |
 
+[Two tests were changed after the merges](two-tests-after-merges.md).
+
 Nobody else has read [the time since a backup](time-since-a-backup.md), the other rows of the restored copies, or the column on the right.

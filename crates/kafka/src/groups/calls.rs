@@ -259,7 +259,10 @@ impl Connection {
             Ok(Ok(found)) => Ok(found.from_position - 1),
             Ok(Err(status)) => {
                 self.coordinator(name)?.with_arrivals(|it| it.forget(name));
-                Err(Refusal::new(ResponseError::GroupAuthorizationFailed, status.message()))
+                Err(match status.code() {
+                    Code::PermissionDenied => unreadable(status.message()),
+                    _ => Refusal::new(ResponseError::GroupAuthorizationFailed, status.message()),
+                })
             }
             Err(_) => Err(ResponseError::CoordinatorLoadInProgress.into()),
         }
