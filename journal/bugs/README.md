@@ -90,6 +90,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 **Suspected or seen once, and without a test:**
 
 - Seed 8589934773 of the groups' trial stalls, as it does at 2c3666fd, and seed 8589934592 stopped as `Outdated`. Neither is mended.
+- [A story about the time since a backup](../changed-tests/time-since-a-backup.md) failed before it was narrowed. That was not traced.
 - A round trip of over 10 s between the ends earns messages no age, and the members of a group do not compare their `keep_seconds` and `keep_bytes`. Both are by reading.
 - With no fault, the router "avoided" 7 to 11 of 12 relays within 20 s, on shared cores. The status no longer goes by that.
 - A relay's [bound on kernel buffers](kernel-buffers-have-no-bound.md) does not grow with `guarantee_bytes`.

@@ -1,6 +1,6 @@
 # Second readings of the tests that changed since 0.6.0
 
-Three readers who had not made the changes compared the diffs from 2c3666fd. They did not run the tests.
+Four readers who had not made the changes compared the diffs from 2c3666fd. They did not run the tests.
 
 | Change | Verdict | Since then |
 |---|---|---|
@@ -15,7 +15,8 @@ Three readers who had not made the changes compared the diffs from 2c3666fd. The
 | [Plain counts](plain-counts.md) | As strict with the option. The default has two tests, and none with a catch-up, a cut-off sender or pruning | Open: play the safety cases under both settings |
 | A dead disk under systemd | As strict once the upgrade removes `ReadWritePaths` | The changelog has that step |
 | The programs that the units run | Fair, but it misses those inside `sh -c`, and the third unit | Not checked again |
+| The other rows of the restored copies | As strict or stricter | |
+| [The time since a backup](time-since-a-backup.md) | The same demand, but narrower. The product changed, and the test was not shown to be wrong | Open: trace why the old story had failed before that change |
+| [Two tests after the merges](two-tests-after-merges.md) | As strict or stricter. Nothing checks a heartbeat's age after the restart that a first suspend causes | Open |
 
-[Two tests were changed after the merges](two-tests-after-merges.md).
-
-Nobody else has read [the time since a backup](time-since-a-backup.md), the other rows of the restored copies, or the column on the right.
+Nobody else has read the changes in the column on the right.
