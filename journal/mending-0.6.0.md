@@ -31,4 +31,5 @@ Three independent tests took the core, the clients and the operator's tools, and
 - The drills `site-lost` and `twins-reinstated` were changed and not played. Nor was `tests/rehearse`.
 - Nobody else has attacked the last fixes: those to backfilled messages' age, expiring checksums, repeats at a member that was down, a stream beside a dead link, a restored group's own members, the tunnel's lineup, and a shared reader after a rollback.
 - Several new unit tests were not seen to fail without their fixes, since they use interfaces that came with them.
+- CI does not play the six scripts in `tests/open_bugs/limits` without `HEAVY_BUGS=1`, and one other script gave it no verdict.
 - [The second readers' objections](changed-tests/since-0.6.0.md) are only partly met.
