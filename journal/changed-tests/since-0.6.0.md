@@ -35,5 +35,5 @@ A fifth reader took twenty files of Rust tests that have lost lines. Fifteen are
 
 ## The scripts of open bugs
 
-On unchanged code, one run of `tests/open_bugs/run` passed and the next had one failure, which by elimination was a script that missed its bug four times. Such a miss is now listed, and no longer fails the run.
+On unchanged code, one run of `tests/open_bugs/run` passed and the next failed, since `operator/tunnel-resets-transfers-on-a-busy-line.py` missed its bug four times. Such a miss is now listed, and no longer fails the run.
 That is looser, and nobody else has read it. Make that script's trigger reliable, and restore `strict`.
