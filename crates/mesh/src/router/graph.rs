@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::iter::successors;
+use std::ops::Range;
 
 use itertools::Itertools;
 use scree_base::NodeId;
@@ -19,8 +20,11 @@ pub struct Graph {
     /// By vertex.
     pub names: Vec<NodeId>,
     pub next_hops: Vec<Vec<Edge>>,
-    /// Those again, with their heads beside them, so that a search reads them in one sweep.
-    neighbours: Vec<Vec<Neighbour>>,
+    /// All those again end to end, with their heads, so that a search reads them in one sweep. Then the heads' names.
+    steps: Vec<Step>,
+    step_names: Vec<NodeId>,
+    /// By vertex, where its own begin in those two, and then where they end.
+    first_steps: Vec<u32>,
     /// By edge.
     pub head: Vec<Vertex>,
     /// By [`NodeId::index`].
@@ -28,10 +32,9 @@ pub struct Graph {
 }
 
 #[derive(Debug)]
-struct Neighbour {
-    name: NodeId,
-    vertex: u32,
+struct Step {
     edge: u32,
+    head: u32,
 }
 
 /// For each vertex and edge of one graph, the same in another.
@@ -67,11 +70,15 @@ impl Graph {
             for (tail, head) in [(one, other), (other, one)] {
                 let (tail, head) = (graph.add(tail), graph.add(head));
                 graph.next_hops[tail].push(graph.head.len());
-                let (name, edge) = (graph.names[head], graph.head.len() as u32);
-                graph.neighbours[tail].push(Neighbour { name, vertex: head as u32, edge });
                 graph.head.push(head);
             }
         }
+        for edges in &graph.next_hops {
+            graph.first_steps.push(graph.steps.len() as u32);
+            graph.steps.extend(edges.iter().map(|&edge| Step { edge: edge as u32, head: graph.head[edge] as u32 }));
+            graph.step_names.extend(edges.iter().map(|&edge| graph.names[graph.head[edge]]));
+        }
+        graph.first_steps.push(graph.steps.len() as u32);
         graph
     }
 
@@ -89,14 +96,25 @@ impl Graph {
 
     /// Next hops are in order of the neighbour's name.
     pub fn edge(&self, from: NodeId, to: NodeId) -> Option<Edge> {
-        let neighbours = &self.neighbours[self.vertex(from)?];
-        Some(neighbours[neighbours.binary_search_by_key(&to, |it| it.name).ok()?].edge as Edge)
+        let places = self.step_places(self.vertex(from)?);
+        Some(self.steps[places.start + self.step_names[places].binary_search(&to).ok()?].edge as Edge)
+    }
+
+    /// The vertex's edges, each with its head.
+    pub fn steps(&self, vertex: Vertex) -> impl Iterator<Item = (Edge, Vertex)> {
+        self.steps[self.step_places(vertex)].iter().map(|it| (it.edge as Edge, it.head as Vertex))
     }
 
     /// The edges from the origin over these nodes, as far as the graph has them.
     pub fn follow(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<Edge> {
-        let hops = [self.names[ORIGIN]].into_iter().chain(nodes).tuple_windows();
-        hops.map_while(|(from, to)| self.edge(from, to)).collect()
+        self.follow_along(&[], nodes)
+    }
+
+    /// The same, and quicker as far as they keep to this plan.
+    pub fn follow_along(&self, plan: &[Edge], nodes: impl IntoIterator<Item = NodeId>) -> Vec<Edge> {
+        let hops = [self.names[ORIGIN]].into_iter().chain(nodes).tuple_windows().enumerate();
+        let planned = |place: usize, ends| plan.get(place).copied().filter(|&edge| self.ends(edge) == ends);
+        hops.map_while(|(place, (from, to))| planned(place, [from, to]).or_else(|| self.edge(from, to))).collect()
     }
 
     /// Whether the edges lead from the origin to the far end, and to no vertex twice.
@@ -125,16 +143,23 @@ impl Graph {
     }
 
     /// The same over only the edges that pass a test, which is to be much cheaper than their price.
-    pub fn tree_over(
+    pub fn tree_over(&self, is_usable: impl Fn(Edge) -> bool, root: Vertex, price: impl FnMut(Edge) -> f64) -> Tree {
+        self.grow_tree((root, None), is_usable, |_| {}, price)
+    }
+
+    /// The same, but only until it has the way to a target. `prepare` sees each vertex's edges before they are priced.
+    pub fn grow_tree(
         &self,
+        (root, target): (Vertex, Option<Vertex>),
         is_usable: impl Fn(Edge) -> bool,
-        root: Vertex,
+        prepare: impl Fn(&[(Edge, Vertex)]),
         mut price: impl FnMut(Edge) -> f64,
     ) -> Tree {
         let (mut sweep, mut steps) = (Sweep::new(self, root, None), Vec::new());
-        while let Some(vertex) = sweep.advance() {
+        while let Some(vertex) = sweep.advance().filter(|&vertex| Some(vertex) != target) {
             steps.clear();
             self.select_steps(vertex, &mut steps, |edge, peer| is_usable(edge ^ root) & sweep.is_nearer(peer, 0.0));
+            prepare(&steps);
             steps.iter().for_each(|&(edge, peer)| sweep.offer(edge, peer, price(edge ^ root)));
         }
         sweep.tree
@@ -142,8 +167,8 @@ impl Graph {
 
     /// Adds the vertex's edges that pass a test, each with its head. No processor could predict that, so it takes no branch.
     pub fn select_steps(&self, vertex: Vertex, steps: &mut Vec<(Edge, Vertex)>, test: impl Fn(Edge, Vertex) -> bool) {
-        let step = |it: &Neighbour| (it.edge as Edge, it.vertex as Vertex);
-        for neighbours in self.neighbours[vertex].chunks(u64::BITS as usize) {
+        let step = |it: &Step| (it.edge as Edge, it.head as Vertex);
+        for neighbours in self.steps[self.step_places(vertex)].chunks(u64::BITS as usize) {
             let passes = neighbours.iter().map(step).map(|(edge, peer)| u64::from(test(edge, peer)));
             let mut places = passes.rfold(0, |places, passes| places << 1 | passes);
             while let Some(neighbour) = neighbours.get(places.trailing_zeros() as usize) {
@@ -153,12 +178,15 @@ impl Graph {
         }
     }
 
+    fn step_places(&self, vertex: Vertex) -> Range<usize> {
+        self.first_steps[vertex] as usize..self.first_steps[vertex + 1] as usize
+    }
+
     fn add(&mut self, name: NodeId) -> Vertex {
         self.vertices.resize(self.vertices.len().max(name.index() + 1), None);
         let vertex = self.vertices[name.index()].get_or_insert_with(|| {
             self.names.push(name);
             self.next_hops.push(Vec::new());
-            self.neighbours.push(Vec::new());
             self.names.len() as u32 - 1
         });
         *vertex as Vertex

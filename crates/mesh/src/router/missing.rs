@@ -22,12 +22,13 @@ impl Router {
     /// Whatever a report says, and however late, the links that it came over have worked.
     pub(super) fn note_way_back(&mut self, serial: u64, Feedback { verdict, hops }: &Feedback) {
         let Map { now, graph, droppers, .. } = &mut self.map;
-        let path = graph.follow(hops.iter().map(|hop| hop.downstream));
+        let plan = self.flights.by_serial.get(&serial).map_or(&[][..], |flight| &flight.path);
+        let path = graph.follow_along(plan, hops.iter().map(|hop| hop.downstream));
         let Some((&last, before)) = path.split_last().filter(|_| path.len() == hops.len()) else { return };
         droppers.handle_heard(*now, if matches!(verdict, Verdict::Delivered { .. }) { &path } else { before });
         if matches!(verdict, Verdict::Stalled { .. }) {
             droppers.handle_stalled(*now, last);
-            self.flights.by_serial.entry(serial).and_modify(|flight| flight.stalled = Some(graph.ends(last)));
+            self.flights.by_serial.get_mut(&serial).into_iter().for_each(|it| it.stalled = Some(graph.ends(last)));
         }
     }
 

@@ -72,7 +72,7 @@ impl Probes {
         self.visited_at = map.now;
         is_due.then(|| {
             self.tried_at[door] = map.now;
-            let mut path = graph.tree(ORIGIN, |edge| map.price_if_up(edge)).path_to(graph, graph.tail(door));
+            let mut path = map.path_to(graph.tail(door), |edge| map.price_if_up(edge));
             path.push(door);
             graph.is_path(&path).then_some(path)
         })?
@@ -100,8 +100,9 @@ impl Probes {
             let worth = weight * age.clamp(0.0, SHORT_MEMORY) / (1.0 + map.delays.flying_bytes(edge));
             Quote { best_price, price: best_price + outage + map.crowding(edge), worth }
         };
-        let count = if self.targets.is_empty() { usize::MAX } else { SURVEY_EDGES };
-        self.quotes.extend((self.quotes.len()..graph.head.len()).take(count).map(quote));
+        let (first, all) = (self.quotes.len(), graph.head.len());
+        let end = if self.targets.is_empty() { all } else { all.min(first + SURVEY_EDGES) };
+        map.fetched(first..end).for_each(|edge| self.quotes.push(quote(edge)));
     }
 
     /// News is worth more the older the last is, and the nearer a path over the link would come to the best.

@@ -176,7 +176,7 @@ impl Trust {
         let (prior, memory) = (chance(prior_odds), RUN_MEMORY.max(2.0 * RECENT_RTTS * self.rtt));
         let excess = self.runs.len().saturating_sub(RUNS_MAX);
         let mut runs = self.runs.iter_mut().filter(|(_, run)| run.heard_at > 0.0).collect_vec();
-        runs.sort_by_key(|(_, run)| run.heard_at.to_bits());
+        runs.sort_by_cached_key(|(_, run)| run.heard_at.to_bits());
 
         self.relays.iter_mut().for_each(|relay| relay.evidence = Evidence::default());
         for (_, run) in runs.iter_mut().rev() {
