@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::reed_solomon::{append_check, rebuild};
+use scree_base::Rope;
+use scree_base::reed_solomon::{add_to_check, rebuild};
 
 use crate::outbox::{length, total};
 
@@ -32,9 +33,17 @@ impl Code {
         (self.needed > 1).then_some(Shard { code: self, index })
     }
 
-    /// Appends this parity shard of a block whose data shards have been filled up to one [`width`], and laid end to end.
-    pub fn encode(self, block: &[u8], index: u8, to: &mut Vec<u8>) {
-        append_check(block.chunks(block.len() / usize::from(self.needed)), (index - self.needed).into(), to);
+    /// Appends this parity shard of a block's data shards. It has their [`width`].
+    pub fn encode<'a>(self, block: impl Iterator<Item = &'a Rope>, index: u8, to: &mut Vec<u8>) {
+        let start = to.len();
+        for (place, piece) in block.enumerate() {
+            to.resize(to.len().max(start + piece.len()), 0);
+            let mut check = &mut to[start..];
+            for strand in piece.strands() {
+                let share = check.split_off_mut(..strand.len()).expect("it is as long as the piece");
+                add_to_check((index - self.needed).into(), (place, strand), share);
+            }
+        }
     }
 
     /// The data shards that are not among these, by index. `None` if they are too few. They must have one length.
@@ -77,8 +86,9 @@ mod tests {
         for (needed, shards, bytes) in [(2, 3, 2), (2, 4, 1002), (3, 7, 4002), (7, 8, 70)] {
             let (code, block) = (Code { needed, shards }, (0..bytes).map(|byte| (byte % 251) as u8).collect_vec());
             let data = block.chunks(bytes / usize::from(needed)).map(Vec::from);
+            let ropes = data.clone().map(|piece| piece.chunks(7).map(Bytes::copy_from_slice).collect()).collect_vec();
             let mut parity = vec![Vec::new(); (shards - needed).into()];
-            (needed..).zip(&mut parity).for_each(|(index, shard)| code.encode(&block, index, shard));
+            (needed..).zip(&mut parity).for_each(|(index, shard)| code.encode(ropes.iter(), index, shard));
             let all = (0..).zip(data.chain(parity).map(Bytes::from)).collect_vec();
             for some in all.into_iter().combinations(needed.into()) {
                 assert!(code.decode(&some[1..].iter().cloned().collect()).is_none());

@@ -284,14 +284,12 @@ mod tests {
                     sent.push((Envelope { shard: code.shard(index), ..envelope(cumulative_ack, places) }, Bytes::from(data)));
                 };
                 for (index, piece) in (0..).zip(&pieces) {
-                    let start = block.len();
-                    outbox.read(piece, &mut block);
-                    send(index, std::slice::from_ref(piece), block[start..].to_vec());
-                    block.resize(start + width(&pieces), 0);
+                    let data = block.push_mut(outbox.slice(piece).0).clone();
+                    send(index, std::slice::from_ref(piece), data.join().into());
                 }
                 for index in (code.needed..code.shards).filter(|_| code.needed > 1) {
                     let mut parity = Vec::new();
-                    code.encode(&block, index, &mut parity);
+                    code.encode(block.iter(), index, &mut parity);
                     send(index, &pieces, parity);
                 }
                 let serial = rng.random_range(sent.len().saturating_sub(8)..sent.len());

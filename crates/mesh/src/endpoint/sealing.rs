@@ -1,8 +1,6 @@
 //! The work on a packet's bytes: copying, parity, encrypting, hashing and signing. It needs nothing of the endpoint, so
 //! any thread can do it.
 
-use std::cell::LazyCell;
-
 use bytes::Bytes;
 use ring::aead::MAX_TAG_LEN;
 use scree_base::{Incarnation, NodeId, Rope, SecretKey};
@@ -67,13 +65,13 @@ impl Sealing {
 
 impl Draft {
     pub fn seal(&self, seal: &mut Seal) -> Vec<Body> {
-        let (block, payloads) = (LazyCell::new(|| self.block()), self.pieces.iter().map(|&(_, bytes)| bytes));
+        let payloads = self.pieces.iter().map(|&(_, bytes)| bytes);
         let body = |envelope: &Envelope| {
             let parity = envelope.shard.filter(|shard| shard.is_parity());
             let bytes = seal.seal(Readers::All, None, envelope, |plain| match parity {
                 Some(shard) => {
-                    plain.reserve(block.len() / self.pieces.len() + MAX_TAG_LEN);
-                    shard.code.encode(&block, shard.index, plain);
+                    plain.reserve(self.data().map(Rope::len).fold(0, usize::max) + MAX_TAG_LEN);
+                    shard.code.encode(self.data(), shard.index, plain);
                 }
                 None => {
                     plain.reserve(self.data().map(Rope::len).sum::<usize>() + MAX_TAG_LEN);
@@ -85,17 +83,6 @@ impl Draft {
             Body { hash: blake3::hash(&bytes).into(), bytes, proof: envelope.proof, payload_bytes }
         };
         self.envelopes.iter().map(body).collect()
-    }
-
-    /// The pieces end to end, each filled up to the longest.
-    fn block(&self) -> Vec<u8> {
-        let width = self.data().map(Rope::len).max().unwrap_or(0);
-        let mut block = Vec::with_capacity(self.pieces.len() * width);
-        for piece in self.data() {
-            piece.strands().for_each(|strand| block.extend_from_slice(strand));
-            block.resize(block.len().next_multiple_of(width), 0);
-        }
-        block
     }
 
     fn data(&self) -> impl Iterator<Item = &Rope> {

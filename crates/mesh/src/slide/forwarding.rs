@@ -52,11 +52,10 @@ impl Slide {
             is_unbooked.then(|| self.ledger.discard(id, Discard::Arrived));
             return self.transits.cancel_deadline(id);
         }
-        let course = packet.course.clone();
-        self.buffer.push_back(Held { packet, is_unbooked, next_hop: None });
-        match course {
-            Course::ForwardingGraph(forwarding_graph) => self.enter_forwarding_graph(now, id, &forwarding_graph),
-            Course::Flood(flood) => self.spread(now, id, &flood),
+        self.buffer.push_back(Held { packet: packet.clone(), is_unbooked, next_hop: None });
+        match &packet.course {
+            Course::ForwardingGraph(forwarding_graph) => self.enter_forwarding_graph(now, id, forwarding_graph),
+            Course::Flood(flood) => self.spread(now, id, flood),
             Course::Timed(_) => self.release(id),
         }
     }

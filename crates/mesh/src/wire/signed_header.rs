@@ -1,6 +1,7 @@
 //! One signature for several packets: the origin signs the root of a Merkle tree of their headers.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{Charter, NodeId, PublicKeys, SecretKey, Signable, Signed};
@@ -15,7 +16,8 @@ const NODE_KEY: &[u8; 32] = b"scree 3 inner node over headers.";
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SignedHeader {
-    header: Header,
+    /// Shared, since a node clones a packet for each frame.
+    header: Arc<Header>,
     /// The other child of each node on the way to the root.
     siblings: Vec<Hash>,
     signature: [u8; 64],
@@ -45,7 +47,7 @@ impl SignedHeader {
             let signature = *key.sign(Root(build(leaves, &mut paths))).signature();
             paths.into_iter().zip(leaves).map(move |(siblings, &leaf)| (blake3::Hash::from(leaf), siblings, signature))
         });
-        let signed = headers.into_iter().zip(proofs);
+        let signed = headers.into_iter().map(Arc::new).zip(proofs);
         signed
             .map(|(header, (leaf, siblings, signature))| (leaf.into(), SignedHeader { header, siblings, signature }))
             .collect()
@@ -58,7 +60,7 @@ impl SignedHeader {
 
     /// Another header under this signature, as a forger would try.
     pub fn with_header(&self, header: Header) -> SignedHeader {
-        SignedHeader { header, siblings: self.siblings.clone(), signature: self.signature }
+        SignedHeader { header: header.into(), siblings: self.siblings.clone(), signature: self.signature }
     }
 
     /// Returns the packet's id, and which of the origin's keys has signed.
