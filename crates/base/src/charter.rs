@@ -53,7 +53,11 @@ impl Charter {
         let holder = |certificate: &Signed<Certificate>| certificate.unverified().node;
         // An endpoint's charter usually lists every node, and a search through so many is slow.
         let in_place = self.certificates.get(node.index()).filter(|certificate| holder(certificate) == node);
-        in_place.or_else(|| Some(&self.certificates[self.certificates.binary_search_by_key(&node, holder).ok()?]))
+        in_place.or_else(|| {
+            // As for the second member of a lone end, which each turn asks about.
+            self.certificates.last().filter(|&last| holder(last) >= node)?;
+            Some(&self.certificates[self.certificates.binary_search_by_key(&node, holder).ok()?])
+        })
     }
 
     /// The charter's own signature vouches for the certificates in it.

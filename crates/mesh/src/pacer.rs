@@ -122,7 +122,10 @@ impl Pacer {
                 return Vec::new();
             }
             let share = self.window_bytes as f64 / (self.window_bytes + other_bytes).max(1) as f64;
-            self.window_bytes = self.window_bytes.min(self.path.window_bytes(share));
+            // Without bulk it stays at the least, and this runs in each turn.
+            if self.window_bytes > BULK_WINDOW_BYTES_MIN {
+                self.window_bytes = self.window_bytes.min(self.path.window_bytes(share));
+            }
         }
         self.window_bytes = self.window_bytes.max(BULK_WINDOW_BYTES_MIN);
         let mut admitted = Vec::new();

@@ -411,7 +411,8 @@ impl MeshEndpoint {
         else {
             return;
         };
-        let is_witness = |&relay: &NodeId| self.report_key(relay).is_some_and(|key| key.unwrap(packet, &mut chain));
+        let is_witness =
+            |&relay: &NodeId| self.slide.relay_report_key(relay).is_some_and(|key| key.unwrap(packet, &mut chain));
         let witnesses = relays.take_while(is_witness).count();
         self.with_rate_classes(|rate_classes, backlog| rate_classes.handle_failed(backlog, packet, witnesses));
     }

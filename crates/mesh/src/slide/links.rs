@@ -171,10 +171,12 @@ impl Links {
 
     /// Returns the neighbours whose links have gone down, or whose connections it has given up.
     pub fn handle_timeout(&mut self, now: Instant) -> Vec<NodeId> {
-        self.watched.retain(|peer| self.links[peer].poll_timeout(self.leeway).is_some());
-        let is_overdue = |peer: &NodeId| self.links[peer].poll_timeout(self.leeway) <= Some(now);
-        let overdue: Vec<_> = self.watched.iter().copied().filter(is_overdue).collect();
-        let leeway = self.leeway;
+        let (leeway, mut overdue) = (self.leeway, Vec::new());
+        self.watched.retain(|&peer| {
+            let due_at = self.links[&peer].poll_timeout(leeway);
+            overdue.extend(due_at.filter(|&at| at <= now).map(|_| peer));
+            due_at.is_some()
+        });
         for &peer in &overdue {
             if self.entry(peer).handle_overdue(now, leeway) {
                 self.close(now, Connection::dialled(peer));

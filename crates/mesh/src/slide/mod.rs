@@ -63,6 +63,8 @@ pub struct Slide {
     awaited: BTreeMap<NodeId, Awaited>,
     /// By the other side's exchange key.
     report_keys: BTreeMap<[u8; 32], ReportKey>,
+    /// An endpoint's, by [`NodeId::index`]. It needs one for each hop of each report.
+    relays_report_keys: Vec<Option<ReportKey>>,
     returned: VecDeque<Returned>,
     /// Only at a member of a group, and at a group's neighbours.
     switch: Option<Switch>,
@@ -114,6 +116,7 @@ impl Slide {
             chores: Chores::default(),
             awaited: BTreeMap::new(),
             report_keys: BTreeMap::new(),
+            relays_report_keys: Vec::new(),
             returned: VecDeque::new(),
         }
     }
@@ -126,6 +129,7 @@ impl Slide {
         let earlier = std::mem::replace(&mut self.charter, charter);
         self.key = key;
         self.report_keys.clear();
+        self.relays_report_keys.clear();
         self.known_signatures = KnownSignatures::default();
         self.forwarder.reload(&self.charter);
         self.flooder.reload(now, &self.charter);
@@ -219,6 +223,17 @@ impl Slide {
     /// Shared with the node that has these keys.
     pub fn report_key(&mut self, other: PublicKeys) -> &ReportKey {
         self.report_keys.entry(other.exchange).or_insert_with(|| ReportKey::new(&self.key, &other))
+    }
+
+    /// `None` unless the charter has such a relay.
+    pub fn relay_report_key(&mut self, relay: NodeId) -> Option<&ReportKey> {
+        let (known, index) = (&mut self.relays_report_keys, relay.index());
+        if known.get(index).is_none_or(Option::is_none) {
+            let keys = self.charter.keys(relay).filter(|_| relay.is_relay())?;
+            known.resize(known.len().max(index + 1), None);
+            known[index] = Some(ReportKey::new(&self.key, keys));
+        }
+        known[index].as_ref()
     }
 
     /// A record has no allowance for packets under way. So those that nobody has signed for yet are booked as
