@@ -186,7 +186,7 @@ mod tests {
     use scree_base::{Flow, Instant, Lane};
 
     use super::*;
-    use crate::erasure::{Code, width};
+    use crate::erasure::Code;
     use crate::limits::{BLOCK_BYTES_MAX, SHARD_BYTES_MAX};
     use crate::outbox::Outbox;
 
