@@ -19,6 +19,7 @@ const ACCUSED: usize = 0;
 const WITNESS: usize = 1;
 
 /// Drops of which the reports say the same.
+#[derive(Clone, Debug)]
 pub struct Charge {
     /// The accused, and then the witnesses.
     pub relays: Vec<Vertex>,
@@ -49,61 +50,113 @@ pub struct Guilt {
 }
 
 /// How much likelier than by accident some drops are, by one relay's rate and the highest among the others.
+#[derive(Debug)]
 struct Odds([[f64; DROP_RATES.len()]; DROP_RATES.len()]);
 
-/// By vertex, as are the packets that each has `delivered`.
-pub fn weigh(charges: &[Charge], delivered: &[f64]) -> Vec<Guilt> {
-    let unrest = charges.iter().map(|it| it.occasions.min(1.0)).sum::<f64>() / delivered.iter().sum::<f64>().max(1.0);
-    let priors: Vec<_> = delivered.iter().map(|&it| [DROPPER_PRIOR, LIAR_PRIOR].map(|odds| prior(odds, it))).collect();
-    let others = propagate(charges, priors.clone(), unrest);
-    let (mut beliefs, mut credulous, mut lenient) = (priors.clone(), priors.clone(), priors);
-    let mut gravest = vec![[Belief::default(); 2]; delivered.len()];
-    for (charge, others) in charges.iter().zip(others) {
-        // An honest relay is a witness as often as the usual one, so only what exceeds that tells against it.
-        let accident_rates = [charge.accident_rate(unrest), ACCIDENT_RATE + WITNESS_SHARE * unrest];
-        let counts = [charge.drops, charge.occasions, (charge.occasions - 1.0).max(0.0)];
-        let odds = accident_rates.map(|rate| counts.map(|count| Odds::new(count, rate)));
-        for ((vertex, role), others) in charge.parties().zip(others) {
-            let [all, mut last, earlier] = odds[role].each_ref().map(|odds| charge.unexplained(odds, others));
-            add(&mut beliefs[vertex][role], 1.0, all);
-            add(&mut credulous[vertex][role], 1.0, odds[role][0].given(others).map(f64::ln));
-            add(&mut lenient[vertex][role], 1.0, last);
-            add(&mut last, -1.0, earlier);
-            gravest[vertex][role] = max_by(gravest[vertex][role], last, |a, b| a[1].total_cmp(&b[1]));
-        }
-    }
-    lenient
-        .as_flattened_mut()
-        .iter_mut()
-        .zip(gravest.into_flattened())
-        .for_each(|(it, gravest)| add(it, -1.0, gravest));
-    let chance = |[accused, witness]: [Belief; 2]| 1.0 - chances(accused)[0].min(chances(witness)[0]);
-    let guilt = |vertex: usize| Guilt {
-        chance: chance(beliefs[vertex]),
-        credulous_chance: chance(credulous[vertex]),
-        lenient_chance: chance(lenient[vertex]),
-    };
-    (0..delivered.len()).map(guilt).collect()
+/// Belief propagation: each charge tells each of its parties what the others leave unexplained. A full docket takes
+/// milliseconds, for which data must not wait. So it goes a charge at a time, for some rounds and then a last one.
+#[derive(Debug)]
+pub struct Weighing {
+    cases: Vec<Case>,
+    unrest: f64,
+    /// By vertex and role: as the rounds have left them.
+    beliefs: Vec<[Belief; 2]>,
+    /// By vertex and role.
+    findings: Vec<[Finding; 2]>,
+    steps: usize,
 }
 
-/// Belief propagation: each charge tells each of its parties what the others leave unexplained. Returns, for each party
-/// of each charge, the chances of the highest rate among the others.
-fn propagate(charges: &[Charge], mut beliefs: Vec<[Belief; 2]>, unrest: f64) -> Vec<Vec<Chances>> {
-    let odds: Vec<_> = charges.iter().map(|it| Odds::new(it.drops, it.accident_rate(unrest))).collect();
-    let mut told: Vec<_> = charges.iter().map(|it| vec![Belief::default(); it.relays.len()]).collect();
-    let mut others = vec![Vec::new(); charges.len()];
-    for (index, charge) in charges.iter().enumerate().cycle().take(JUDGE_ROUNDS * charges.len()) {
-        let without = charge.parties().zip(&told[index]).map(|((vertex, role), &told)| {
+#[derive(Debug)]
+struct Case {
+    charge: Charge,
+    odds: Option<Odds>,
+    /// For each party: what it has been told, and the chances of the highest rate among the others.
+    told: Vec<Belief>,
+    others: Vec<Chances>,
+}
+
+/// The beliefs behind the parts of a [`Guilt`], and what the occasion says that tells most against the relay.
+#[derive(Clone, Copy, Debug)]
+struct Finding {
+    belief: Belief,
+    credulous: Belief,
+    lenient: Belief,
+    gravest: Belief,
+}
+
+impl Weighing {
+    /// The packets that each has `delivered` are by vertex.
+    pub fn new(charges: Vec<Charge>, delivered: &[f64]) -> Weighing {
+        let occasions = charges.iter().map(|it| it.occasions.min(1.0)).sum::<f64>();
+        let unrest = occasions / delivered.iter().sum::<f64>().max(1.0);
+        let log_odds = [DROPPER_PRIOR, LIAR_PRIOR].map(f64::ln);
+        let beliefs = Vec::from_iter(delivered.iter().map(|&it| log_odds.map(|log_odds| prior(log_odds, it))));
+        let finding = |belief| Finding { belief, credulous: belief, lenient: belief, gravest: Belief::default() };
+        let findings = beliefs.iter().map(|it| it.map(finding)).collect();
+        let case = |charge| Case { charge, odds: None, told: Vec::new(), others: Vec::new() };
+        Weighing { cases: charges.into_iter().map(case).collect(), unrest, beliefs, findings, steps: 0 }
+    }
+
+    /// Takes its steps from those that are left. Returns whether it is done.
+    pub fn advance(&mut self, steps_left: &mut usize) -> bool {
+        let count = self.cases.len();
+        while self.steps < (JUDGE_ROUNDS + 1) * count {
+            let (is_last, index) = (self.steps >= JUDGE_ROUNDS * count, self.steps % count);
+            let Some(left) = steps_left.checked_sub(1) else { return false };
+            if is_last {
+                self.conclude(index)
+            } else {
+                self.propagate(index)
+            }
+            (*steps_left, self.steps) = (left, self.steps + 1);
+        }
+        true
+    }
+
+    /// Once it is done.
+    pub fn guilt(&self, vertex: Vertex) -> Guilt {
+        let chance = |belief: fn(Finding) -> Belief| {
+            let [accused, witness] = self.findings[vertex].map(|it| chances(belief(it))[0]);
+            1.0 - accused.min(witness)
+        };
+        Guilt {
+            chance: chance(|it| it.belief),
+            credulous_chance: chance(|it| it.credulous),
+            lenient_chance: chance(|it| from_fn(|rate| it.lenient[rate] - it.gravest[rate])),
+        }
+    }
+
+    fn propagate(&mut self, index: usize) {
+        let (Case { charge, odds, told, others }, beliefs) = (&mut self.cases[index], &mut self.beliefs);
+        let odds = odds.get_or_insert_with(|| Odds::new(charge.drops, charge.accident_rate(self.unrest)));
+        told.resize(charge.relays.len(), Belief::default());
+        let without = charge.parties().zip(&*told).map(|((vertex, role), &told)| {
             add(&mut beliefs[vertex][role], -1.0, told);
             chances(beliefs[vertex][role])
         });
-        others[index] = highest_of_others(without.collect());
-        for (((vertex, role), told), &others) in charge.parties().zip(&mut told[index]).zip(&others[index]) {
-            *told = charge.unexplained(&odds[index], others);
+        *others = highest_of_others(without.collect());
+        for (((vertex, role), told), &others) in charge.parties().zip(told).zip(&*others) {
+            *told = charge.unexplained(odds, others);
             add(&mut beliefs[vertex][role], 1.0, *told);
         }
     }
-    others
+
+    fn conclude(&mut self, index: usize) {
+        let Case { charge, others, .. } = &self.cases[index];
+        // An honest relay is a witness as often as the usual one, so only what exceeds that tells against it.
+        let accident_rates = [charge.accident_rate(self.unrest), ACCIDENT_RATE + WITNESS_SHARE * self.unrest];
+        let counts = [charge.drops, charge.occasions, (charge.occasions - 1.0).max(0.0)];
+        let odds = accident_rates.map(|rate| counts.map(|count| Odds::new(count, rate)));
+        for ((vertex, role), &others) in charge.parties().zip(others) {
+            let [all, mut last, earlier] = odds[role].each_ref().map(|odds| charge.unexplained(odds, others));
+            let Finding { belief, credulous, lenient, gravest } = &mut self.findings[vertex][role];
+            add(belief, 1.0, all);
+            add(credulous, 1.0, odds[role][0].given(others).map(f64::ln));
+            add(lenient, 1.0, last);
+            add(&mut last, -1.0, earlier);
+            *gravest = max_by(*gravest, last, |a, b| a[1].total_cmp(&b[1]));
+        }
+    }
 }
 
 impl Charge {
@@ -133,8 +186,15 @@ impl Charge {
 
 impl Odds {
     fn new(drops: f64, accident_rate: f64) -> Odds {
-        let odds = |rate: f64| (1.0 + rate / accident_rate).powf(drops.min(DROPS_MAX));
-        Odds(DROP_RATES.map(|own| DROP_RATES.map(|other| odds(own + other))))
+        let mut odds = [[1.0; DROP_RATES.len()]; DROP_RATES.len()];
+        for own in (0..DROP_RATES.len()).filter(|_| drops > 0.0) {
+            for other in 0..=own {
+                let rate = DROP_RATES[own] + DROP_RATES[other];
+                odds[own][other] = (1.0 + rate / accident_rate).powf(drops.min(DROPS_MAX));
+                odds[other][own] = odds[own][other];
+            }
+        }
+        Odds(odds)
     }
 
     /// By its own rate.
@@ -144,8 +204,8 @@ impl Odds {
 }
 
 /// From a relay's deliveries alone.
-fn prior(odds: f64, delivered: f64) -> Belief {
-    DROP_RATES.map(|rate| if rate > 0.0 { odds.ln() - rate * delivered } else { 0.0 })
+fn prior(log_odds: f64, delivered: f64) -> Belief {
+    DROP_RATES.map(|rate| if rate > 0.0 { log_odds - rate * delivered } else { 0.0 })
 }
 
 fn add(belief: &mut Belief, sign: f64, more: Belief) {
