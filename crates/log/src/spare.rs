@@ -61,7 +61,7 @@ impl Spares {
         Spares {
             disk,
             segment_bytes,
-            spare_bytes: segment_bytes.into(),
+            spare_bytes: spare_bytes(segment_bytes, 0).into(),
             origin,
             next_salt: AtomicU64::new(first_salt(writer, origin)),
             unfinished: Mutex::default(),
@@ -83,8 +83,7 @@ impl Spares {
 
     /// A segment has ended with so many bytes.
     pub fn note_used(&self, bytes: u64) {
-        let wanted = bytes.saturating_mul(GROWTH).max(self.segment_bytes / GROWTH).max(SLICE_BYTES as u64);
-        self.spare_bytes.store(wanted.min(self.segment_bytes), Ordering::Relaxed);
+        self.spare_bytes.store(spare_bytes(self.segment_bytes, bytes), Ordering::Relaxed);
     }
 
     pub fn is_ready(&self) -> bool {
@@ -141,6 +140,10 @@ impl Spares {
     fn discard(&self, salt: u64) {
         let _ = self.disk.remove(&open_name(salt));
     }
+}
+
+fn spare_bytes(segment_bytes: u64, used_bytes: u64) -> u64 {
+    used_bytes.saturating_mul(GROWTH).max(segment_bytes / GROWTH).max(SLICE_BYTES as u64).min(segment_bytes)
 }
 
 fn first_salt(writer: Writer, origin: Origin) -> u64 {

@@ -427,3 +427,12 @@ fn a_cursor_finds_each_record_of_a_long_file_and_the_last_without_reading_its_st
     let mut cursor = Cursor::uncached(&log, 80);
     assert_eq!((cursor.read().unwrap(), cursor.has_read_errors()), (Some(long(40)), false));
 }
+
+#[test]
+fn a_start_writes_no_more_zeros_than_a_slow_stream_does() {
+    let disk = SimDisk::default();
+    let log = Log::open(Arc::new(disk.clone()), 64 << 20, [0; 32]).unwrap();
+    while log.tend().unwrap() {}
+    let sizes = disk.list().unwrap().into_iter().map(|name| disk.open_to_read(&name).unwrap().size().unwrap());
+    assert_eq!(sizes.max(), Some(4 << 20));
+}

@@ -126,7 +126,14 @@ impl Rig {
                 stop_at_end: true,
                 ..Default::default()
             };
-            let responses = ReceiverClient::new(channel).read(request).await.unwrap().into_inner();
+            let (mut client, start) = (ReceiverClient::new(channel), Instant::now());
+            let responses = loop {
+                match client.read(request.clone()).await {
+                    // A node listens before its further streams are open.
+                    Err(status) if status.message().contains("is being read") && start.elapsed() < PATIENCE => {}
+                    answer => break answer.unwrap().into_inner(),
+                }
+            };
             responses.fold(0, |count, response| count + response.unwrap().messages.len()).await
         })
     }

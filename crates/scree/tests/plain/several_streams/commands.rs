@@ -90,6 +90,7 @@ fn the_sites_status_and_a_drain_name_what_a_further_stream_has_given_up() {
         String::from_utf8(mesh.run(&format!("status {at}"), "").stdout).unwrap().contains(given_up)
     });
     assert_eq!(mesh.status("sender")["streams"]["history"]["report"]["rolled_back"][0]["last"], 3);
+    wait_until("all streams are open", || mesh.status("sender")["streams"]["results"]["state"].is_string());
     assert!(mesh.succeed(&format!("drain {at}"), "").contains(given_up));
 }
 
