@@ -131,3 +131,8 @@ And with 128 neighbours at each end, how soon is it back at 30,000 a second once
 The first run saved about 22,000 a second for 23 s, and 44,000 after that. Once the window was full, its slowest producer fell 19 s behind while the median was at 5 s, which is still not traced.
 On the median host that carried, computing took 17% of the time, the kernel 20, the tunnel 10 and other tenants 2, and 49 was idle. Yet somebody waited for its core 39% of the time. Of the ten least idle hosts, seven had their time stolen.
 So the wall is as before. No run was alternated with c8e918b0, and 1,000 machines were not asked for again.
+
+## The hypotheses, in turn on one set of machines
+
+**The question, written before the runs.** No two of the runs above had both the same machines and a plain run to compare with. Does the best simulated row (a window for each link, no congestion window and later resends)
+beat the plain router when they take turns on one set, three times each? And does starting every connection at the full MTU add to it? One machine has neither the tunnels nor the stolen time.
