@@ -22,4 +22,4 @@ An independent test broke the first version twice. It applied only after 2 s, so
 
 ## Cost
 
-A neighbour with the same id and rights can be told that earlier end. A new group takes one more round trip to the sender. A call that no receiver could store is forgotten in a restart.
+A neighbour with the same id and rights [can be told that earlier end](new-kafka-group-gives-others-an-old-end.md). A new group takes one more round trip to the sender. A call that no receiver could store is forgotten in a restart.
