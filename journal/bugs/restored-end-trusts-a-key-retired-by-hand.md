@@ -27,7 +27,7 @@ An independent test of that fix restored two members whose third had been stolen
 Only the other end's keys had been compared, and now both ends' are. The stolen member could also have ended the others' wait, by saying that the group had heard its neighbours. For a member on copied folders
 that word now only ends the wait for silent ones. The test is `a_restored_group_gives_nothing_new_to_its_own_member_that_was_retired_by_hand`.
 
-Such a member still shares with that machine what the group already has. One that comes from a snapshot of its disk can still be let go by it, and then only reports `membership_behind`.
+That still left it [the stored messages](restored-group-shares-its-log-with-a-retired-member.md). A member that boots from a snapshot of its disk can still be let go by the stolen one, and then only reports `membership_behind`.
 
 ## A regression of that fix
 

@@ -447,30 +447,72 @@ fn the_end_of_a_rotation_by_hand_holds_an_endpoint_that_is_restored_but_none_tha
 
 #[test]
 fn a_restored_group_gives_nothing_new_to_its_own_member_that_was_retired_by_hand() {
-    let (mut mesh, [restored @ .., stolen]) = (Mesh::init_with_members(3), RECEIVERS);
-    open_office(&mesh);
-    mesh.start_groups();
-    mesh.succeed("send", "first\n");
-    mesh.await_whole(RECEIVERS);
-    restored.into_iter().for_each(|member| mesh.kill(member));
-    keygen(&mesh, "spare");
-    member(&mesh, &format!("replace {stolen} --key spare.pub"));
-    for relay in ["r1", "r3"] {
-        mesh.succeed(&install(relay), "");
-        mesh.hang_up(relay, "reloaded");
-    }
-    for member in restored {
-        mesh.copy_folder(&mesh.path(member), &mesh.path("backup"));
-        fs::remove_dir_all(mesh.path(member))
-            .and_then(|()| fs::rename(mesh.path("backup"), mesh.path(member)))
-            .unwrap();
-        mesh.start(member);
-    }
+    let (mut mesh, [restored @ .., stolen]) = (groups_with_an_office(), RECEIVERS);
+    restore_beside_a_stolen_member(&mut mesh, |_| {});
     wait_until("they say so", || {
         restored.iter().all(|it| mesh.status(it)["findings"][0]["reason"] == "membership_behind")
     });
     mesh.fail("send --patience 10", "second\n", "");
     assert_eq!(mesh.status(stolen)["synced_through"], 1);
+}
+
+#[test]
+fn nor_anything_that_it_has_stored() {
+    let (mut mesh, [.., stolen]) = (groups_with_an_office(), RECEIVERS);
+    wait_until("it has the first", || mesh.status(stolen)["synced_through"] == 1);
+    mesh.kill(stolen);
+    mesh.succeed("send", "second\n");
+    restore_beside_a_stolen_member(&mut mesh, |mesh| mesh.start(stolen));
+    thread::sleep(SILENCE_WAIT * 3);
+    assert_ne!(mesh.status(stolen)["synced_through"], 2);
+}
+
+#[test]
+fn nor_does_it_give_up_on_silent_neighbours_at_that_members_word() {
+    let (mut mesh, [restored @ .., _]) = (groups_with_an_office(), RECEIVERS);
+    restore_beside_a_stolen_member(&mut mesh, |mesh| ["r1", "r3"].iter().for_each(|it| mesh.signal(it, Signal::STOP)));
+    let is_waiting = |member: &&str| mesh.status(member)["findings"][0]["reason"] == "membership_unconfirmed";
+    wait_until("they say that they wait", || restored.iter().all(is_waiting));
+    thread::sleep(SILENCE_WAIT);
+    assert!(restored.iter().all(|it| is_waiting(it) && mesh.status(it)["group"]["leader"].is_null()));
+}
+
+#[test]
+fn a_restored_member_gives_up_on_a_dead_neighbour_at_the_word_of_both_others() {
+    let mut mesh = groups_with_an_office();
+    let [.., follower] = mesh.await_whole(RECEIVERS);
+    ["r1", follower].into_iter().for_each(|node| mesh.kill(node));
+    start_from_a_copy(&mut mesh, follower);
+    mesh.await_whole(RECEIVERS);
+}
+
+fn groups_with_an_office() -> Mesh {
+    let mut mesh = Mesh::init_with_members(3);
+    open_office(&mesh);
+    mesh.start_groups();
+    mesh.succeed("send", "first\n");
+    mesh.await_whole(RECEIVERS);
+    mesh
+}
+
+/// The last of the receivers is retired by hand while the others are down.
+fn restore_beside_a_stolen_member(mesh: &mut Mesh, before_their_start: impl FnOnce(&mut Mesh)) {
+    let [restored @ .., stolen] = RECEIVERS;
+    restored.into_iter().for_each(|member| mesh.kill(member));
+    keygen(mesh, "spare");
+    member(mesh, &format!("replace {stolen} --key spare.pub"));
+    for relay in ["r1", "r3"] {
+        mesh.succeed(&install(relay), "");
+        mesh.hang_up(relay, "reloaded");
+    }
+    before_their_start(mesh);
+    restored.into_iter().for_each(|member| start_from_a_copy(mesh, member));
+}
+
+fn start_from_a_copy(mesh: &mut Mesh, member: &'static str) {
+    mesh.copy_folder(&mesh.path(member), &mesh.path("backup"));
+    fs::remove_dir_all(mesh.path(member)).and_then(|()| fs::rename(mesh.path("backup"), mesh.path(member))).unwrap();
+    mesh.start(member);
 }
 
 #[derive(PartialEq)]
