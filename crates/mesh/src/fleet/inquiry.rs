@@ -25,25 +25,29 @@ pub(super) struct Inquiry {
     /// The endpoint is known to have been restored. It then takes no silence for consent, and also leaves time for the
     /// call of a neighbour that it has gained since.
     pub is_strict: bool,
+    pub silence_wait: Duration,
     age: Duration,
-    waited: BTreeMap<NodeId, Duration>,
+    /// The age at the last block, and for each neighbour at its last step without a call. Its time runs from the later
+    /// of the two, whatever it says meanwhile, so liars gain nothing by taking turns.
+    block_age: Duration,
+    uncalled_ages: BTreeMap<NodeId, Duration>,
 }
 
 impl Inquiry {
     pub fn new(now: Instant) -> Inquiry {
-        Inquiry { step_at: now + INQUIRY_STEP, is_strict: false, age: Duration::ZERO, waited: BTreeMap::new() }
+        let (step_at, (is_strict, age, block_age, uncalled_ages)) = (now + INQUIRY_STEP, Default::default());
+        Inquiry { step_at, is_strict, silence_wait: SILENCE_WAIT, age, block_age, uncalled_ages }
     }
 
     pub fn step(&mut self, now: Instant, awaited: &[(NodeId, Awaited)]) {
         (self.step_at, self.age) = (now + INQUIRY_STEP, self.age + INQUIRY_STEP);
-        for &(peer, _) in awaited.iter().filter(|(_, state)| *state != Awaited::Uncalled) {
-            *self.waited.entry(peer).or_default() += INQUIRY_STEP;
-        }
+        let uncalled = awaited.iter().filter(|(_, state)| *state == Awaited::Uncalled);
+        self.uncalled_ages.extend(uncalled.map(|&(peer, _)| (peer, self.age)));
     }
 
     /// A block that the root has signed proves that the node was behind, and a long log takes its time.
     pub fn handle_block(&mut self) {
-        self.waited.clear();
+        (self.block_age, self.silence_wait) = (self.age, SILENCE_WAIT);
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -54,9 +58,21 @@ impl Inquiry {
         if self.is_strict {
             return self.is_overdue() && awaited.is_empty();
         }
-        awaited.iter().all(|(peer, state)| {
-            let bound = if *state == Awaited::Ahead { LOG_WAIT } else { SILENCE_WAIT };
-            self.waited.get(peer).is_some_and(|&waited| waited >= bound)
-        })
+        awaited.iter().all(|it| self.has_had_its_time(it))
+    }
+
+    /// Those whose dials are to make way for the first calls of others.
+    pub fn displaced(&self, awaited: &[(NodeId, Awaited)]) -> Vec<NodeId> {
+        let is_crowded = awaited.iter().any(|(_, state)| *state == Awaited::Uncalled);
+        awaited.iter().filter(|it| is_crowded && self.has_had_its_time(it)).map(|&(peer, _)| peer).collect()
+    }
+
+    fn has_had_its_time(&self, (peer, state): &(NodeId, Awaited)) -> bool {
+        let waited = self.age - self.uncalled_ages.get(peer).map_or(self.block_age, |&age| age.max(self.block_age));
+        match state {
+            Awaited::Uncalled => false,
+            Awaited::Silent => waited >= self.silence_wait,
+            Awaited::Ahead => waited >= LOG_WAIT,
+        }
     }
 }

@@ -8,7 +8,9 @@ use itertools::Itertools;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{Authority, Edition, NodeId, Position, SecretKey, Topology, encode};
-use scree_mesh::fleet::tuning::{CALLERS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, ROTA_GAP, SILENCE_WAIT};
+use scree_mesh::fleet::tuning::{
+    CALLERS_MAX, FIRST_DIALS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, RESUMED_WAIT, ROTA_GAP, SILENCE_WAIT,
+};
 use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, Report, RollCall, Summary, Withdrawal};
 use world::{Lie, World};
 
@@ -310,6 +312,44 @@ fn it_waits_a_round_trip_if_all_answer_and_a_bounded_time_for_a_change_that_neve
     world.corrupt.insert(R0, Lie::Ahead);
     world.restart_on_empty_disk(NodeId::RECEIVER);
     assert!(world.run_until(LOG_WAIT.as_secs() + 1, is_informed) >= LOG_WAIT);
+}
+
+#[test]
+fn liars_that_take_turns_hold_it_no_longer_than_one_does() {
+    let mut world = restored_receiver_among(Lie::HasNothing);
+    world.corrupt.extend([(R0, Lie::HasNothing), (NodeId::relay(1), Lie::Ahead)]);
+    world.restart_on_empty_disk(NodeId::RECEIVER);
+    world.run(LOG_WAIT.as_secs() - 3);
+    world.corrupt.insert(NodeId::relay(2), Lie::Ahead);
+    world.intrude(NodeId::RECEIVER, &[Message::CallBack(NodeId::relay(2))]);
+    world.run_until(4, is_informed);
+    assert!(world.nodes[NodeId::RECEIVER.index()].awaited_neighbours().contains(&NodeId::relay(2)));
+}
+
+#[test]
+fn a_crowd_of_silent_neighbours_is_waited_for_together_and_hides_no_honest_one() {
+    for (count, turns) in [(600, 1), (FIRST_DIALS_MAX as u32 + 100, 2)] {
+        let (mut topology, honest) = (row(1, count), NodeId::relay(count - 1));
+        topology.links.extend(relays(count).skip(1).map(|relay| (NodeId::RECEIVER, relay)).chain([(R0, honest)]));
+        let mut world = World::new(topology);
+        world.corrupt = relays(count - 1).skip(1).map(|relay| (relay, Lie::Silence)).collect();
+        world.restart_on_empty_disk(NodeId::RECEIVER);
+        world.run_until(turns * SILENCE_WAIT.as_secs() + 1, is_informed);
+        assert!(!world.nodes[NodeId::RECEIVER.index()].awaited_neighbours().contains(&honest));
+    }
+}
+
+#[test]
+fn an_endpoint_that_resumes_waits_only_briefly_for_silent_neighbours_unless_another_has_news() {
+    for has_news in [false, true] {
+        let mut world = restored_receiver_among(Lie::Silence);
+        world.corrupt.extend((!has_news).then_some((R0, Lie::HasNothing)));
+        world.restart_on_empty_disk(NodeId::RECEIVER);
+        world.nodes[NodeId::RECEIVER.index()].set_resumed();
+        let waited = world.run_until(LOG_WAIT.as_secs(), is_informed);
+        assert!(if has_news { waited >= SILENCE_WAIT } else { waited < 2 * RESUMED_WAIT }, "{waited:?}");
+        assert_eq!(world.has_log(NodeId::RECEIVER), has_news);
+    }
 }
 
 #[test]
