@@ -36,4 +36,5 @@ A fifth reader took twenty files of Rust tests that have lost lines. Fifteen are
 ## The scripts of open bugs
 
 On unchanged code, one run of `tests/open_bugs/run` passed and the next failed, since `operator/tunnel-resets-transfers-on-a-busy-line.py` missed its bug four times. Such a miss is now listed, and no longer fails the run.
-That is looser, and nobody else has read it. Make that script's trigger reliable, and restore `strict`.
+That was looser, and has been undone. The script's line now has 125 kbit/s instead of 250, which is harder on the product. It showed the bug in 12 plays of 12, within 11 s, against 1 of 3 before, and the control still passes.
+Most resets come within the first 16 KiB, the floor of the tunnel's budget. The bug is not mended.

@@ -13,13 +13,13 @@ SCRIPTS = sorted(str(path.relative_to(HERE)) for path in HERE.glob("*/*.*") if o
 ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 SHOWN, GONE = 1, 0
 PLAY_S_MAX = 240
-# Some bugs are races, or rates near their bound. One that so many plays in a row miss is listed, and may still be there.
+# Some bugs are races, or rates near their bound. So one is gone only if so many plays in a row miss it.
 PLAYS = 4
 # These take up to 18 GB of memory and of disk each, and their verdicts depend on the machine's speed.
 HEAVY = "limits/"
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a known issue")
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 @pytest.mark.timeout(PLAYS * PLAY_S_MAX + 60)
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root")
 @pytest.mark.parametrize("script", SCRIPTS)
