@@ -136,3 +136,19 @@ So the wall is as before. No run was alternated with c8e918b0, and 1,000 machine
 
 **The question, written before the runs.** No two of the runs above had both the same machines and a plain run to compare with. Does the best simulated row (a window for each link, no congestion window and later resends)
 beat the plain router when they take turns on one set, three times each? And does starting every connection at the full MTU add to it? One machine has neither the tunnels nor the stolen time.
+
+**Neither is shown to help, and the target is missed.** This is 79db3b66 with [those options](patches/crowded-options.patch), without link-time optimisation. The job was as drawn, with flooders, on seeds 865001 to 865003
+for 30 s, after 25 s to settle. The sender had 8 cores, and the receiver and the load 6. The builds took turns, and all 10,800,000 messages were checked.
+
+| `KNOBS` | Saved a second | Median, ms | p99, ms | Cores stolen from the sender | Its mesh thread idle, % |
+|---|---|---|---|---|---|
+| None | 37,026 / 29,877 / 26,335 | 759 / 3,025 / 5,738 | 2,253 / 6,164 / 11,969 | 2.9 / 2.8 / 3.9 | 8 / 8 / 0 |
+| `nocong,width,hard=0.3,late=0.7` | 38,605 / 34,410 / 40,598 | 1,051 / 2,187 / 347 | 2,220 / 3,629 / 1,452 | 3.1 / 2.5 / 0.4 | 16 / 20 / 47 |
+| Those and `jumbo` | 31,611 / 39,562 / 37,105 | 7,320 / 2,120 / 410 | 17,564 / 2,773 / 1,797 | 1.6 / 2.5 / 0.3 | 32 / 19 / 47 |
+
+The options won all three pairs, but the one large win came when the other tenants left the sender alone. In the other two they saved 4 and 15% more, which is less than two runs of one build differ by.
+They would also take the congestion window away, so the router is unchanged. Starting at the full MTU lost two of three pairs, so a cheaper proof of the MTU was not built.
+
+**Two walls stand in the way.** In all three plain runs the sender's mesh thread was full, with 39 to 55% of its time stolen. And in the two runs with a sender that was left alone, the p99 was still 1.5 and 1.8 s.
+In the first run with the options, a carrying host was 47% idle at the median, and yet somebody waited for its core 40% of the time. Eight of the ten least idle hosts had their time stolen. So 1,000 machines were not asked for.
+These runs came before [the sender was given slack](steady-state.md).
