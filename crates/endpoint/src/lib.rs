@@ -23,6 +23,7 @@ mod member;
 mod opener;
 mod papers;
 mod receiving;
+mod seldom;
 mod sending;
 mod service;
 mod site;

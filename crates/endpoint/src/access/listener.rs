@@ -334,7 +334,9 @@ impl AsyncRead for Client {
         let before = buffer.filled().len();
         let read = self.stream(context)?.poll_read(context, buffer);
         self.turn.0 += buffer.filled().len() - before;
-        self.is_heard.fetch_or(read.is_ready(), Ordering::Relaxed);
+        if read.is_ready() {
+            self.is_heard.store(true, Ordering::Relaxed);
+        }
         read
     }
 }

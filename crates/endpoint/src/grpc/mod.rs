@@ -2,14 +2,12 @@
 
 mod attributes;
 pub mod health;
+mod keepalive;
 mod receiver;
 mod sender;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures_util::stream::{BoxStream, Stream, StreamExt};
-use scree_api::KEEPALIVE_HEADER;
 use scree_api::v1::receiver_server::ReceiverServer;
 use scree_api::v1::sender_server::SenderServer;
 use scree_node::process::advice_for;
@@ -21,8 +19,6 @@ use crate::access::Rights;
 use crate::call_error::{CallError, Cause};
 use crate::hosted::Hosted;
 use crate::service::Allowance;
-
-const KEEPALIVE_GAP: Duration = Duration::from_secs(3);
 
 const CODES: [(Cause, Code); 11] = [
     (Cause::Unavailable, Code::Unavailable),
@@ -80,21 +76,4 @@ fn advise(stream: &str, words: String) -> String {
 
 fn in_words_of(stream: &str) -> impl Fn(CallError) -> Status {
     |error| CallError { detail: advise(stream, error.detail), ..error }.into()
-}
-
-fn wants_keepalives<T>(request: &Request<T>) -> bool {
-    request.metadata().contains_key(KEEPALIVE_HEADER)
-}
-
-/// Fills each silence with `keepalive`, if there is one.
-fn keep_alive<T: Clone + Send + 'static>(
-    responses: impl Stream<Item = Result<T, Status>> + Send + 'static,
-    keepalive: Option<T>,
-) -> BoxStream<'static, Result<T, Status>> {
-    let Some(keepalive) = keepalive else { return responses.boxed() };
-    let next = |(mut responses, keepalive): (BoxStream<'static, _>, T)| async move {
-        let response = tokio::time::timeout(KEEPALIVE_GAP, responses.next()).await;
-        Some((response.unwrap_or_else(|_| Some(Ok(keepalive.clone())))?, (responses, keepalive)))
-    };
-    futures_util::stream::unfold((responses.boxed(), keepalive), next).boxed()
 }

@@ -16,7 +16,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status};
 
-use super::{advise, attributes, caller, in_stream, in_words_of, keep_alive, rights, wants_keepalives};
+use super::keepalive::Keepalive;
+use super::{advise, attributes, caller, in_stream, in_words_of, rights};
 use crate::hosted::Hosted;
 use crate::receiving::liveness::Heartbeat;
 use crate::receiving::locate::{self, Beginning, Location, Start, kept_positions};
@@ -30,7 +31,7 @@ impl receiver_server::Receiver for Api {
     type ReadStream = BoxStream<'static, Result<ReadResponse, Status>>;
 
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
-        let keepalive = wants_keepalives(&request).then(|| ReadResponse { is_keepalive: true, ..Default::default() });
+        let mut keepalive = Keepalive::of(&request);
         let wants_end_position = request.get_ref().wants_end_position;
         let name = request.get_ref().stream.clone();
         let (rights, allowance) = in_stream(caller(&request), &self.0, &name)?;
@@ -38,7 +39,7 @@ impl receiver_server::Receiver for Api {
         let events = read::open(self.0.receiving(&name)?, rights, decode_read(request.into_inner())?).await;
         let (events, stream) = (events.map_err(in_words_of(&name))?, name.clone());
         let mut lease = (String::new(), 0);
-        let responses = ReceiverStream::new(events).flat_map(move |event| {
+        let mut responses = ReceiverStream::new(events).flat_map(move |event| {
             let _seat = &seat;
             if let Ok(Event::Lease { token, marks_through, .. }) = &event {
                 lease = (token.clone(), *marks_through);
@@ -53,9 +54,12 @@ impl receiver_server::Receiver for Api {
                 event.map_err(in_words_of(&stream)).and_then(encode_event).map(|it| add_token(it, &lease.0, lease.1));
             stream::iter(end.map(Ok).into_iter().chain([response]))
         });
-        let mut response = Response::new(
-            keep_alive(responses, keepalive).map_ok(move |it| ReadResponse { stream: name.clone(), ..it }).boxed(),
-        );
+        let responses = stream::poll_fn(move |context| {
+            let next = responses.poll_next_unpin(context);
+            keepalive.fill(context, next, || Some(Ok(ReadResponse { is_keepalive: true, ..Default::default() })))
+        });
+        let mut response =
+            Response::new(responses.map_ok(move |it| ReadResponse { stream: name.clone(), ..it }).boxed());
         response.metadata_mut().insert(END_TRAILER, MetadataValue::from_static("follows"));
         Ok(response)
     }

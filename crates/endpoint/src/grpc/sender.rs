@@ -1,90 +1,136 @@
 //! The service `scree.v1.Sender`.
 
-use std::sync::{Arc, OnceLock};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, BufMut};
-use futures_util::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use bytes::{Buf, BufMut, Bytes};
+use futures_util::stream::{self, Pending};
+use http_body::Frame;
 use prost::DecodeError;
 use prost::encoding::{DecodeContext, WireType};
 use scree_api::v1::sender_server;
 use scree_api::v1::{self, SubmitRequest, SubmitResponse};
 use scree_stream::{Bookmark, MAIN, Placement, Reason, Refusal};
+use tonic::body::Body;
 use tonic::{Status, Streaming};
 
-use super::{advise, attributes, caller, in_stream, in_words_of, keep_alive, wants_keepalives};
-use crate::access::{Right, Rights};
+use super::keepalive::Keepalive;
+use super::{advise, attributes, caller, in_stream, in_words_of};
+use crate::access::{Lease, Right, Rights};
 use crate::call_error::{CallError, Cause};
 use crate::hosted::Hosted;
 use crate::sending::submit::{Call, Request, Response, Service, Submitted};
-use crate::service::{Allowance, Bypass};
+use crate::service::{Allowance, Bypass, Requests};
 
 /// In one request. Empty ones take two bytes there, and fifty times that once they are decoded.
 const ATTRIBUTES_MAX: usize = 1 << 16;
 
 pub struct Api(pub Arc<Hosted>);
 
+/// One call, as the body of its response.
+struct Session {
+    decoder: Decoder,
+    keepalive: Keepalive,
+    /// Some clients await the headers before they send the request that chooses the stream.
+    unopened: Option<(Rights, Allowance)>,
+    /// With its stream's seat.
+    call: Option<(Call, Option<Lease>)>,
+}
+
+struct Decoder {
+    requests: Requests,
+    /// The one that has chosen the stream.
+    first: Option<Box<Bounded>>,
+    hosted: Arc<Hosted>,
+    /// The stream's name as the first request has it. A later one may leave it out.
+    named: Option<String>,
+}
+
 #[tonic::async_trait]
 impl sender_server::Sender for Api {
-    type SubmitStream = BoxStream<'static, Result<SubmitResponse, Status>>;
+    type SubmitStream = Pending<Result<SubmitResponse, Status>>;
 
     async fn submit(
         &self,
         request: tonic::Request<Streaming<SubmitRequest>>,
     ) -> Result<tonic::Response<Self::SubmitStream>, Status> {
-        let keepalive = wants_keepalives(&request).then(|| SubmitResponse { is_keepalive: true, ..Default::default() });
-        let (caller, mut requests) = (caller(&request), Bypass::decode::<_, Bounded>(&request));
-        let (hosted, named) = (self.0.clone(), Arc::new(OnceLock::<String>::new()));
-        let echo = named.clone();
-        let responses = if hosted.has_several() {
-            // Some clients await the headers before they send the request that chooses the stream.
-            let opened = async move {
-                let Some(first) = requests.next().await.transpose()? else { return Ok(stream::empty().boxed()) };
-                let service = hosted.sending(&first.0.stream)?.clone();
-                let caller = in_stream(caller, &hosted, &first.0.stream)?;
-                open(service, caller, stream::iter([Ok(first)]).chain(requests).boxed(), hosted, named)
-            };
-            stream::once(opened).try_flatten().boxed()
-        } else {
-            open(hosted.sending(MAIN)?.clone(), caller, requests, hosted, named)?
+        let bypass = request.extensions().get::<Bypass>().expect("this method's calls are given one");
+        let (unopened, call) = match self.0.has_several() {
+            true => (Some(caller(&request)), None),
+            false => (None, Some(open(self.0.sending(MAIN)?.clone(), caller(&request))?)),
         };
-        let add_name = move |response| SubmitResponse { stream: echo.get().cloned().unwrap_or_default(), ..response };
-        Ok(tonic::Response::new(keep_alive(responses, keepalive).map_ok(add_name).boxed()))
+        let decoder = Decoder { requests: bypass.requests.clone(), first: None, hosted: self.0.clone(), named: None };
+        bypass.answer_with(Body::new(Session { decoder, keepalive: Keepalive::of(&request), unopened, call }));
+        Ok(tonic::Response::new(stream::pending()))
     }
 }
 
-/// `named` gets the stream's name as the first request has it. A later one may leave it out.
-fn open(
-    service: Service,
-    caller: (Rights, Allowance),
-    requests: BoxStream<'static, Result<Bounded, Status>>,
-    hosted: Arc<Hosted>,
-    named: Arc<OnceLock<String>>,
-) -> Result<BoxStream<'static, Result<SubmitResponse, Status>>, Status> {
-    let chosen = named.clone();
-    let requests = requests.map(move |request| {
-        let request = request?;
+fn open(service: Service, caller: (Rights, Allowance)) -> Result<(Call, Option<Lease>), CallError> {
+    let seat = caller.0.has_any(Right::Submit("")).then(|| caller.1.submit_seat()).transpose()?;
+    Ok((Call::open(service, caller)?, seat.flatten()))
+}
+
+impl http_body::Body for Session {
+    type Data = Bytes;
+    type Error = Status;
+
+    fn poll_frame(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
+        let next = self.poll_response(context);
+        let filler = || Ok(SubmitResponse { is_keepalive: true, ..Default::default() });
+        let next = ready!(self.keepalive.fill(context, next, filler));
+        let add_name = |response| SubmitResponse { stream: self.decoder.name().to_owned(), ..response };
+        Poll::Ready(Some(Bypass::encode(next.map(add_name))))
+    }
+}
+
+impl Session {
+    /// The last is a status, even if all is well.
+    fn poll_response(&mut self, context: &mut Context) -> Poll<Result<SubmitResponse, Status>> {
+        let (decoder, end) = (&mut self.decoder, || Status::ok(""));
+        if self.unopened.is_some() {
+            let first: Bounded = ready!(decoder.requests.poll_decode(context))?.ok_or_else(end)?;
+            let service = decoder.hosted.sending(&first.0.stream)?.clone();
+            let caller = in_stream(self.unopened.take().ok_or_else(end)?, &decoder.hosted, &first.0.stream)?;
+            (self.call, decoder.first) = (Some(open(service, caller)?), Some(Box::new(first)));
+        }
+        let (call, _) = self.call.as_mut().ok_or_else(end)?;
+        let response = ready!(call.poll_response(context, |context| decoder.poll_request(context)));
+        let name = decoder.name();
+        let mut response =
+            encode_response(response.map_err(in_words_of(name))?.ok_or_else(end)?, bookmark_suffix(name));
+        response.refusal.iter_mut().for_each(|it| it.detail = advise(name, std::mem::take(&mut it.detail)));
+        Poll::Ready(Ok(response))
+    }
+}
+
+impl Decoder {
+    fn poll_request(&mut self, context: &mut Context) -> Poll<Result<Option<Request>, CallError>> {
+        let next = match self.first.take() {
+            Some(first) => Some(*first),
+            None => ready!(self.requests.poll_decode(context))?,
+        };
+        Poll::Ready(next.map(|request| self.decode(request)).transpose())
+    }
+
+    fn decode(&mut self, request: Bounded) -> Result<Request, CallError> {
         let name = &request.0.stream;
-        match named.get() {
-            None => _ = hosted.sending(name).map(|_| named.set(name.clone()))?,
+        match &self.named {
+            None => self.named = Some(self.hosted.sending(name).map(|_| name.clone())?),
             Some(first) if name.is_empty() || name == first || name == MAIN && first.is_empty() => {}
             Some(_) => return Err(Cause::BadRequest.with("all requests of one call must name the same stream")),
         }
-        Ok(decode_request(request, bookmark_suffix(&named))?)
-    });
-    let seat = caller.0.has_any(Right::Submit("")).then(|| caller.1.submit_seat()).transpose()?;
-    let encode = move |response: Result<_, CallError>| {
-        let _seat = &seat;
-        let name = chosen.get().map_or("", String::as_str);
-        let mut response = encode_response(response.map_err(in_words_of(name))?, bookmark_suffix(&chosen));
-        response.refusal.iter_mut().for_each(|it| it.detail = advise(name, std::mem::take(&mut it.detail)));
-        Ok(response)
-    };
-    Ok(Call::open(service, caller, requests.boxed())?.map(encode).boxed())
+        Ok(decode_request(request, bookmark_suffix(self.name()))?)
+    }
+
+    fn name(&self) -> &str {
+        self.named.as_deref().unwrap_or_default()
+    }
 }
 
 /// What follows a bookmark's checksum. That covers only the producer's messages, which two streams may have alike.
-fn bookmark_suffix(named: &OnceLock<String>) -> &[u8] {
-    named.get().filter(|name| *name != MAIN).map_or(&[], |name| name.as_bytes())
+fn bookmark_suffix(name: &str) -> &[u8] {
+    if name == MAIN { &[] } else { name.as_bytes() }
 }
 
 /// A request whose decoder keeps only one of the attributes that are too many.

@@ -10,14 +10,12 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use futures_util::stream::BoxStream;
 use scree_stream::{
     Answer, Attributes, Bookmark, Content, Draft, Hashed, Locator, Lookup, Placement, ProducerId, Reason, Refusal,
     Refused, Sender, Store, Unmatched, Verification, Verifier,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
-use tokio_stream::Stream;
 
 use super::Sending;
 use super::count_gate::{CountGate, has_counts};
@@ -27,6 +25,7 @@ use crate::access::{Lease, Right, Rights};
 use crate::call_error::{CallError, Cause};
 use crate::driver::Driver;
 use crate::intake_switch::IntakeSwitch;
+use crate::seldom::Seldom;
 use crate::service::Allowance;
 use crate::term::Term;
 
@@ -130,13 +129,12 @@ pub struct Call {
     intake: Arc<IntakeSwitch>,
     lookups: Arc<Semaphore>,
     term: Term,
-    term_end: Option<BoxFuture<'static, CallError>>,
+    term_end: Option<Seldom<BoxFuture<'static, CallError>>>,
     /// A request that waits for the group to confirm the lead.
     unconfirmed: Option<BoxFuture<'static, Result<Request, CallError>>>,
     rights: Rights,
     allowance: Allowance,
-    /// `None` once the client has closed its side.
-    requests: Option<BoxStream<'static, Result<Request, CallError>>>,
+    has_client_closed: bool,
     mailbox: Arc<Mailbox>,
     /// Set by the first request.
     producer: Option<String>,
@@ -173,13 +171,16 @@ struct Held {
     _room: Option<Lease>,
 }
 
-impl Stream for Call {
-    type Item = Result<Response, CallError>;
-
-    fn poll_next(mut self: Pin<&mut Call>, context: &mut Context) -> Poll<Option<Self::Item>> {
+impl Call {
+    /// Gives `None` at the end of the call, as `requests` does once the client has closed its side.
+    pub fn poll_response(
+        &mut self,
+        context: &mut Context,
+        mut requests: impl FnMut(&mut Context) -> Poll<Result<Option<Request>, CallError>>,
+    ) -> Poll<Result<Option<Response>, CallError>> {
         if let Some(Poll::Ready(error)) = self.term_end.as_mut().map(|end| end.poll_unpin(context)) {
             self.term_end = None;
-            return Poll::Ready(Some(Err(error)));
+            return Poll::Ready(Err(error));
         }
         loop {
             if let Some(request) = &mut self.unconfirmed {
@@ -191,10 +192,10 @@ impl Stream for Call {
                 ready!(self.poll_lookup(context))?;
             }
             if let Poll::Ready(answer) = self.poll_answer(context) {
-                return Poll::Ready(Some(self.respond(answer)));
+                return Poll::Ready(self.respond(answer).map(Some));
             }
             if let Poll::Ready(response) = self.poll_positions(context) {
-                return Poll::Ready(Some(response));
+                return Poll::Ready(response.map(Some));
             }
             let verifier_is = |state: fn(&Verifier) -> bool| self.verifier.as_ref().is_some_and(state);
             let is_settled = self.saved_through >= self.taken_through || verifier_is(Verifier::has_given_up);
@@ -202,30 +203,27 @@ impl Stream for Call {
             let (may_read, needs_lookup) = (!verifier_is(Verifier::needs_start), verifier_is(Verifier::needs_lookup));
             self.needs_lookup_since =
                 needs_lookup.then(|| self.needs_lookup_since.unwrap_or_else(std::time::Instant::now));
-            let next = match &mut self.requests {
-                Some(requests) if may_read => Pin::new(requests).poll_next(context),
-                None if is_done => return Poll::Ready(None),
+            let next = match self.has_client_closed {
+                false if may_read => requests(context)?,
+                true if is_done => return Poll::Ready(Ok(None)),
                 _ => Poll::Pending,
             };
             match next {
-                Poll::Ready(Some(request)) => self.admit(request?)?,
-                Poll::Ready(None) => self.requests = None,
+                Poll::Ready(Some(request)) => self.admit(request)?,
+                Poll::Ready(None) => self.has_client_closed = true,
                 Poll::Pending if needs_lookup => ready!(self.poll_lookup(context))?,
                 Poll::Pending => ready!(self.poll_correction(context))?,
             }
         }
     }
-}
 
-impl Call {
     pub fn open(
         Service { driver, store, intake, lookups }: Service,
         (rights, allowance): (Rights, Allowance),
-        requests: BoxStream<'static, Result<Request, CallError>>,
     ) -> Result<Call, CallError> {
         let term = Term::current(&driver)?;
         Ok(Call {
-            term_end: Some(term.clone().await_end().boxed()),
+            term_end: Some(Seldom::new(term.clone().await_end().boxed())),
             term,
             unconfirmed: None,
             driver,
@@ -234,7 +232,7 @@ impl Call {
             lookups,
             rights,
             allowance,
-            requests: Some(requests),
+            has_client_closed: false,
             mailbox: Arc::default(),
             producer: None,
             verifier: None,
@@ -278,13 +276,13 @@ impl Call {
     }
 
     fn handle_request(&mut self, request: Request) -> Result<(), CallError> {
-        let Request { producer, first_seq, messages: payloads, after, positions_from, .. } = request;
-        let producer = producer[..producer.floor_char_boundary(NAME_BYTES_KEPT)].to_owned();
+        let Request { mut producer, first_seq, messages: payloads, after, positions_from, .. } = request;
+        producer.truncate(producer.floor_char_boundary(NAME_BYTES_KEPT));
         if after.is_some() && (self.producer.is_some() || !payloads.is_empty()) {
             return Err(Cause::BadRequest.with("`after` belongs in a call's first request, without payloads"));
         }
         match &self.producer {
-            None => self.begin(producer, after, after.is_none() && payloads.is_empty())?,
+            None => self.begin(producer.as_str().into(), after, after.is_none() && payloads.is_empty())?,
             Some(served) if *served == producer => {}
             Some(_) => {
                 return Err(Cause::BadRequest.with("one call serves one producer: open another call for another name"));

@@ -40,7 +40,9 @@ pub struct Mailbox(Mutex<Unsent>);
 
 #[derive(Default)]
 struct Unsent {
-    answers: VecDeque<Answer>,
+    /// Seldom any, so most answers touch no memory but the mailbox's own.
+    earlier: VecDeque<Answer>,
+    last: Option<Answer>,
     call: Option<Waker>,
 }
 
@@ -48,8 +50,9 @@ impl Mailbox {
     pub fn put(&self, answer: Answer) {
         let mut unsent = self.lock();
         let reason = |answer: &Answer| answer.refusal.as_ref().map(|refusal| (refusal.reason, refusal.next_seq));
-        unsent.answers.pop_back_if(|last| reason(last) == reason(&answer));
-        unsent.answers.push_back(answer);
+        let other = unsent.last.take().filter(|last| reason(last) != reason(&answer));
+        unsent.earlier.extend(other);
+        unsent.last = Some(answer);
         if let Some(call) = unsent.call.take() {
             drop(unsent);
             call.wake();
@@ -58,7 +61,7 @@ impl Mailbox {
 
     pub fn poll_take(&self, context: &Context) -> Poll<Answer> {
         let mut unsent = self.lock();
-        let answer = unsent.answers.pop_front();
+        let answer = unsent.earlier.pop_front().or_else(|| unsent.last.take());
         unsent.call = answer.is_none().then(|| context.waker().clone());
         answer.map_or(Poll::Pending, Poll::Ready)
     }

@@ -1,13 +1,13 @@
 //! Charges a client for what its frames make HTTP/2 hold, and for their time, before HTTP/2 reads them.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Buf;
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::mpsc;
 use tokio::time::{Sleep, sleep_until};
 
@@ -50,7 +50,7 @@ pub struct AdmissionControl<R> {
     client: R,
     allowance: Allowance,
     pace: Pace,
-    /// For the frames of the read in hand.
+    /// For the frames that are yet to be paid for.
     time: Duration,
     visits: usize,
     turn_frames: usize,
@@ -112,23 +112,38 @@ impl<R> AdmissionControl<R> {
             table: Table::Allowed,
             buffers: VecDeque::new(),
         };
-        admission.spend_time();
+        admission.pay();
         (admission, issued)
     }
 
+    /// All threads share the paces, so a few short frames wait until they come to as much as a call.
     fn spend_time(&mut self) {
         self.time += TIME_PER_VISIT * std::mem::take(&mut self.visits) as u32;
+        if self.time >= TIME_PER_CALL {
+            self.pay();
+        }
+    }
+
+    fn pay(&mut self) {
         self.pause = self.pace.spend(std::mem::take(&mut self.time)).map(|end| Box::pin(sleep_until(end)));
     }
 
     /// This and those below give `None` if the client cannot pay.
     fn scan(&mut self, mut bytes: &[u8]) -> Option<()> {
         while let Some(&byte) = bytes.get(self.skip_bytes) {
-            bytes.advance(std::mem::take(&mut self.skip_bytes) + 1);
+            bytes.advance(std::mem::take(&mut self.skip_bytes));
+            if self.head.is_empty()
+                && let Some((head, frame_bytes)) = Head::parse(bytes)
+            {
+                self.skip_bytes = frame_bytes;
+                self.charge(&head)?;
+                continue;
+            }
+            bytes.advance(1);
             self.head.push(byte);
-            if let Some((head, rest_bytes)) = Head::parse(&self.head) {
+            if let Some((head, frame_bytes)) = Head::parse(&self.head) {
+                self.skip_bytes = frame_bytes - self.head.len();
                 self.head.clear();
-                self.skip_bytes = rest_bytes;
                 self.charge(&head)?;
             }
         }
@@ -195,7 +210,7 @@ impl<R> AdmissionControl<R> {
 }
 
 impl Head {
-    /// Once `seen` is enough. Also returns how much of the frame is left.
+    /// Once `seen` is enough. Also returns the length of the whole frame.
     fn parse(mut seen: &[u8]) -> Option<(Head, usize)> {
         let seen_bytes = seen.len();
         let (bytes, kind) = (seen.try_get_uint(3).ok()? as usize, seen.try_get_u8().ok()?);
@@ -207,7 +222,7 @@ impl Head {
             // HTTP/2 does not decode the headers of a call that waits for itself.
             empties_table = *seen.get(priority_bytes)? == EMPTY_THE_TABLE && get_call(&mut seen) != Some(call);
         }
-        Some((Head { bytes, kind, flags, call, empties_table }, frame_bytes - seen_bytes))
+        Some((Head { bytes, kind, flags, call, empties_table }, frame_bytes))
     }
 }
 
@@ -219,6 +234,7 @@ impl<R: AsyncRead + Unpin> AsyncRead for AdmissionControl<R> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         if let Some(pause) = &mut self.pause {
             ready!(pause.as_mut().poll(context));
+            self.pause = None;
         }
         if self.turn_frames >= TURN_FRAMES_MAX {
             self.turn_frames = 0;
@@ -233,5 +249,31 @@ impl<R: AsyncRead + Unpin> AsyncRead for AdmissionControl<R> {
             buffer.set_filled(before);
             ErrorKind::QuotaExceeded.into()
         }))
+    }
+}
+
+impl<W: AsyncWrite + Unpin> AsyncWrite for AdmissionControl<W> {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.client).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.client).poll_write_vectored(context, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.client.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.client).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.client).poll_shutdown(context)
     }
 }

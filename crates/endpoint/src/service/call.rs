@@ -1,7 +1,8 @@
 //! One gRPC call, from its headers to the last of its answers.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
+use std::task::Poll;
 
 use bytes::Bytes;
 use h2::server::SendResponse;
@@ -14,6 +15,7 @@ use tonic::codegen::{Body as _, Service};
 use tonic::service::Routes;
 
 use super::budget::{Allowance, Budget, CALL_BYTES, FLOWING_CALL_BYTES, SHORT_REQUEST_BYTES_MAX};
+use super::bypass::Bypass;
 use super::requests::{Limit, Requests};
 use crate::access::{Lease, Quota, Right, Rights};
 
@@ -46,7 +48,7 @@ impl Call {
         match seats.map(|seats| seats.take(&self.allowance.holder, 1)) {
             Some(None) => {
                 let refusal = Status::unavailable("too many calls are already open").into_http();
-                self.respond(refusal, &mut reply, CALL_BYTES).await;
+                self.respond(refusal, &mut reply, CALL_BYTES, || false).await;
                 return;
             }
             seat => self.leases.extend(seat.flatten()),
@@ -55,20 +57,25 @@ impl Call {
         // Each producer keeps these two open, and their answers are short.
         let is_light = head.uri.path() == WATCH || head.uri.path() == SUBMIT && seats.is_some();
         let flowing_bytes = if is_light { FLOWING_CALL_BYTES } else { CALL_BYTES };
-        let (requests, feed) = Requests::new(body, self.allowance.clone(), limit);
+        let requests = Requests::new(body, self.allowance.clone(), limit);
         head.extensions.insert(self.rights.clone());
         head.extensions.insert(self.allowance.clone());
         let body = if head.uri.path() == SUBMIT {
-            head.extensions.insert(requests.into_bypass());
+            head.extensions.insert(Bypass::new(requests.clone()));
             Body::empty()
         } else {
-            Body::new(requests.into_body())
+            Body::new(requests.clone().into_body())
         };
-        tokio::select! {
-            biased;
-            Err(_) = feed => {}
-            _ = self.answer(Request::from_parts(head, body), &mut reply, flowing_bytes) => {}
+        // A call that is cancelled already is not looked at.
+        if poll_fn(|context| Poll::Ready(requests.end_turn(context))).await.is_none() {
+            return;
         }
+        let mut answer = pin!(self.answer(Request::from_parts(head, body), &mut reply, flowing_bytes, &requests));
+        poll_fn(|context| match answer.as_mut().poll(context) {
+            Poll::Pending if requests.end_turn(context).is_some() => Poll::Pending,
+            _ => Poll::Ready(()),
+        })
+        .await
     }
 
     /// This and those below give `None` if the client has left.
@@ -77,20 +84,25 @@ impl Call {
         request: Request<Body>,
         reply: &mut SendResponse<Bytes>,
         flowing_bytes: usize,
+        requests: &Requests,
     ) -> Option<()> {
-        let Ok(response) = tokio::select! {
+        let bypass = request.extensions().get::<Bypass>().cloned();
+        let Ok(mut response) = tokio::select! {
             response = self.api.call(request) => response,
             _ = poll_fn(|context| reply.poll_reset(context)) => return None,
         };
-        self.respond(response, reply, flowing_bytes).await
+        bypass.and_then(Bypass::into_answers).into_iter().for_each(|answers| *response.body_mut() = answers);
+        self.respond(response, reply, flowing_bytes, || requests.are_open()).await
     }
 
-    /// The call pays `flowing_bytes` while no answer waits for the client.
+    /// The call pays `flowing_bytes` while no answer waits for the client. Whoever watches for a reset is also woken by
+    /// each answer that it sends, so that is left to the requests while they `are_open`.
     async fn respond(
         mut self,
         response: Response<Body>,
         reply: &mut SendResponse<Bytes>,
         flowing_bytes: usize,
+        are_open: impl Fn() -> bool,
     ) -> Option<()> {
         let (mut head, mut body) = response.into_parts();
         if body.is_end_stream() {
@@ -100,11 +112,11 @@ impl Call {
         let mut stream = reply.send_response(Response::from_parts(head, ()), false).ok()?;
         self.leases[0].resize(flowing_bytes)?;
         loop {
-            let next = poll_fn(|context| Pin::new(&mut body).poll_frame(context));
-            let frame = tokio::select! {
-                frame = next => frame?.ok()?,
-                _ = poll_fn(|context| stream.poll_reset(context)) => return None,
-            };
+            let next = poll_fn(|context| match Pin::new(&mut body).poll_frame(context) {
+                Poll::Pending if !are_open() => stream.poll_reset(context).map(|_| None),
+                frame => frame,
+            });
+            let frame = next.await?.ok()?;
             match frame.into_data() {
                 Ok(data) => self.send(&mut stream, data, flowing_bytes).await?,
                 Err(frame) => return stream.send_trailers(self.farewell(frame.into_trailers().ok()?)).ok(),
@@ -115,9 +127,13 @@ impl Call {
     /// Waits until nearly all before it is written. A call that cannot pay for that is reset.
     async fn send(&mut self, stream: &mut SendStream<Bytes>, data: Bytes, flowing_bytes: usize) -> Option<()> {
         stream.reserve_capacity(1);
-        self.leases[0].resize(if stream.capacity() == 0 { CALL_BYTES } else { flowing_bytes })?;
-        while stream.capacity() == 0 {
-            poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+        if stream.capacity() == 0 {
+            self.leases[0].resize(CALL_BYTES)?;
+            while stream.capacity() == 0 {
+                poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+            }
+        } else {
+            self.leases[0].resize(flowing_bytes)?;
         }
         stream.send_data(data, false).ok()
     }

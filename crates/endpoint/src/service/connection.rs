@@ -1,5 +1,6 @@
 //! One client's HTTP/2 connection to the API.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use super::call::Call;
 use super::pace::Pace;
 use super::refusal::turn_away;
 use crate::access::{Client, Lease};
+use crate::seldom::Seldom;
 
 /// A client that vanished without closing gives its calls back after three times this at most.
 const PING_GAP: Duration = Duration::from_secs(60);
@@ -45,8 +47,7 @@ pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: 
         (client.rights.clone(), client.is_heard.clone(), client.submit_bytes_max);
     let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
     client.lengthen_turns((window_bytes / CALLS_PER_WINDOW) as usize);
-    let (reader, writer) = tokio::io::split(client);
-    let (admission, mut tickets) = AdmissionControl::new(reader, allowance.clone(), pace);
+    let (admission, mut tickets) = AdmissionControl::new(client, allowance.clone(), pace);
     let handshake = h2::server::Builder::new()
         .initial_connection_window_size(window_bytes)
         .initial_window_size(window_bytes / CALLS_PER_WINDOW)
@@ -59,18 +60,20 @@ pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: 
         .header_table_size(0)
         .max_local_error_reset_streams(Some(STRAY_FRAMES_MAX))
         .max_send_buffer_size(UNWRITTEN_BYTES_MAX)
-        .handshake(tokio::io::join(admission, writer));
+        .handshake(admission);
     let mut connection = timeout(PING_GAP, handshake).await.ok()?.ok()?;
     let pings = connection.ping_pong()?;
     let mut parked_bytes = allowance.parked_bytes.subscribe();
     let calls = async {
         loop {
+            let change = pin!(parked_bytes.changed());
             let (request, reply) = tokio::select! {
-                call = connection.accept() => call?.ok()?,
-                _ = parked_bytes.changed() => {
-                    connection.set_target_window_size(window_bytes + *parked_bytes.borrow() as u32);
+                biased;
+                _ = Seldom::new(change) => {
+                    connection.set_target_window_size(window_bytes + *allowance.parked_bytes.borrow() as u32);
                     continue;
                 }
+                call = connection.accept() => call?.ok()?,
             };
             let leases = tickets.try_recv().ok()?;
             let call = Call {
@@ -83,9 +86,11 @@ pub async fn serve(mut client: Client, api: Routes, allowance: Allowance, pace: 
             tokio::spawn(call.run(strip(request)?, reply));
         }
     };
+    let silence = pin!(keep_alive(pings, is_heard));
     tokio::select! {
+        biased;
+        ended = Seldom::new(silence) => ended,
         ended = calls => ended,
-        ended = keep_alive(pings, is_heard) => ended,
     }
 }
 

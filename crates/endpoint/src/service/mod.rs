@@ -1,7 +1,9 @@
 //! Runs the API or the admin address behind its listener.
 
 mod admission;
+mod arrivals;
 mod budget;
+mod bypass;
 mod call;
 mod connection;
 mod pace;
@@ -17,8 +19,9 @@ use tokio::net::TcpListener;
 use tonic::service::Routes;
 
 pub use self::budget::{Allowance, Budget};
+pub use self::bypass::Bypass;
 use self::pace::Paces;
-pub use self::requests::Bypass;
+pub use self::requests::Requests;
 use crate::access::{Access, GuardedListener, Guests, Threads};
 
 /// After a failover all producers call at once. The kernel cuts this to its own limit.

@@ -1,46 +1,31 @@
 //! Cuts what a call sends into requests, and finds room for each before it is gathered.
 
-use std::sync::{Arc, Mutex};
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures_util::stream::{self, BoxStream, StreamExt};
-use h2::{FlowControl, RecvStream};
-use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
-use tonic::{Request, Status};
+use futures_util::stream;
+use h2::RecvStream;
+use tokio::time::{Instant, Sleep, sleep};
+use tonic::Status;
 
+use super::arrivals::Arrivals;
 use super::budget::{Allowance, Parked, Rent, SHORT_REQUEST_BYTES_MAX};
 use crate::access::Lease;
 
-/// gRPC's: whether the request is compressed, and its length.
-const PREFIX_BYTES: usize = 5;
+/// gRPC's: whether the message is compressed, and its length.
+pub const PREFIX_BYTES: usize = 5;
 /// Then the answers so far go out, so that a client that takes none cannot pile them up.
 const REQUESTS_PER_TURN: usize = 8;
 /// The call then ends, so that its client learns what is in the way.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(30);
 const ROOM_CHECK_GAP: Duration = Duration::from_millis(20);
 
-pub struct Requests {
-    /// The window bounds these two, since it opens only for what has been used up.
-    arrived: Arc<Mutex<Arrived>>,
-    unread: Bytes,
-    unreleased_bytes: usize,
-    window: FlowControl,
-    /// Rings for each arrival, and is closed at the end.
-    bell: mpsc::Receiver<()>,
-    allowance: Allowance,
-    limit: Limit,
-    room: Option<Lease>,
-    count: usize,
-}
-
-struct Arrived {
-    bytes: Vec<u8>,
-    rent: Rent,
-    /// There was no room, and so the call ends.
-    refusal: Option<Status>,
-}
+/// Shared by the call's task and whoever reads.
+#[derive(Clone)]
+pub struct Requests(Arc<Mutex<Cutter>>);
 
 pub struct Limit {
     pub bytes_max: usize,
@@ -48,191 +33,175 @@ pub struct Limit {
     pub refusal: fn(String) -> Status,
 }
 
-/// Takes [`Requests`] past gRPC's own decoder, which keeps a buffer of the longest request for as long as a call lasts.
-#[derive(Clone)]
-pub struct Bypass(Arc<Mutex<Option<Requests>>>);
+struct Cutter {
+    arrivals: Arrivals,
+    /// Of the next request, as far as it has come.
+    prefix: [u8; PREFIX_BYTES],
+    prefix_bytes: usize,
+    /// With its prefix. It is empty until there is room for the whole.
+    gathered: Vec<u8>,
+    /// For a short request that has come in part.
+    rent: Option<Rent>,
+    room: Option<Lease>,
+    wait: Option<Box<RoomWait>>,
+    turn_requests: usize,
+    limit: Limit,
+    allowance: Allowance,
+}
+
+struct RoomWait {
+    deadline: Instant,
+    gap: Pin<Box<Sleep>>,
+    parked: Option<Parked>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reader {
+    /// It may run in any task, and keeps a buffer of the longest request for as long as the call lasts.
+    Grpc,
+    /// It runs in the call's task, and is done with each request before it next waits.
+    Own,
+}
 
 impl Requests {
-    /// The future feeds them, and fails if the call breaks. It copies each frame at once, whether the call reads or
-    /// not, since a few bytes that wait in HTTP/2's queue hold on to the whole buffer that they came in.
-    pub fn new(
-        mut body: RecvStream,
-        allowance: Allowance,
-        limit: Limit,
-    ) -> (Requests, impl Future<Output = Result<(), h2::Error>>) {
-        let (arrived, (ring, bell)) = (Arc::new(Mutex::new(Arrived::new(&allowance))), mpsc::channel(1));
-        let requests = Requests {
-            arrived: arrived.clone(),
-            unread: Bytes::new(),
-            unreleased_bytes: 0,
-            window: body.flow_control().clone(),
-            bell,
-            allowance,
-            limit,
+    pub fn new(body: RecvStream, allowance: Allowance, limit: Limit) -> Requests {
+        Requests(Arc::new(Mutex::new(Cutter {
+            arrivals: Arrivals::new(body),
+            prefix: [0; PREFIX_BYTES],
+            prefix_bytes: 0,
+            gathered: Vec::new(),
+            rent: None,
             room: None,
-            count: 0,
-        };
-        let feed = async move {
-            while let Some(frame) = body.data().await {
-                if !arrived.lock().expect("nothing panics under this lock").push(&frame?) {
-                    break;
-                }
-                ring.try_send(()).ok();
-            }
-            Ok(())
-        };
-        (requests, feed)
+            wait: None,
+            turn_requests: 0,
+            limit,
+            allowance,
+        })))
     }
 
-    /// For gRPC's own decoder. The room for a long request is kept, as that keeps its buffer.
-    pub fn into_body(self) -> axum::body::Body {
-        axum::body::Body::from_stream(stream::try_unfold(self, async |mut requests: Requests| {
-            let request = requests.next(|_, bytes_max| 3 * bytes_max).await?;
-            Ok::<_, Status>(request.map(|request| (request, requests)))
+    /// For gRPC's own decoder.
+    pub(super) fn into_body(self) -> axum::body::Body {
+        axum::body::Body::from_stream(stream::poll_fn(move |context| {
+            self.lock().poll_next(context, Reader::Grpc).map(Result::transpose)
         }))
     }
 
-    pub fn into_bypass(self) -> Bypass {
-        Bypass(Arc::new(Mutex::new(Some(self))))
-    }
-
-    /// With its prefix. `room_bytes` is told its length and the limit.
-    async fn next(&mut self, room_bytes: fn(usize, usize) -> usize) -> Result<Option<Bytes>, Status> {
-        self.count += 1;
-        if self.count.is_multiple_of(REQUESTS_PER_TURN) {
-            tokio::task::yield_now().await;
-        }
-        if !self.await_unread().await? {
-            return Ok(None);
-        }
-        // Nearly all have come whole and need no copy, and the short ones no further room.
-        let stated_bytes = self.unread.get(1..PREFIX_BYTES).map(|mut length| length.get_u32() as usize);
-        if let Some(bytes) = stated_bytes.filter(|&bytes| bytes <= self.limit.bytes_max)
-            && PREFIX_BYTES + bytes <= self.unread.len()
-        {
-            self.make_room(bytes, room_bytes).await?;
-            return Ok(Some(self.take_unread(PREFIX_BYTES + bytes)));
-        }
-        let mut request = Vec::with_capacity(PREFIX_BYTES);
-        self.fill(&mut request, PREFIX_BYTES).await?;
-        let (bytes, Limit { bytes_max, refusal }) = ((&request[1..]).get_u32() as usize, &self.limit);
-        if bytes > *bytes_max {
-            return Err(refusal(format!("a request has {bytes} bytes, and this client's limit here is {bytes_max}")));
-        }
-        self.make_room(bytes, room_bytes).await?;
-        let mut rent = self.allowance.rent();
-        if self.room.is_none() && bytes > self.unread.len() {
-            rent.raise_to(bytes)?;
-        }
-        request.reserve_exact(bytes);
-        self.fill(&mut request, PREFIX_BYTES + bytes).await?;
-        Ok(Some(request.into()))
-    }
-
-    async fn make_room(&mut self, bytes: usize, room_bytes: fn(usize, usize) -> usize) -> Result<(), Status> {
-        if bytes > SHORT_REQUEST_BYTES_MAX && self.room.is_none() {
-            self.room = Some(self.await_room(room_bytes(bytes, self.limit.bytes_max)).await?);
-        }
-        Ok(())
-    }
-
-    async fn await_room(&mut self, bytes: usize) -> Result<Lease, Status> {
-        let (deadline, mut parked) = (Instant::now() + ROOM_WAIT_MAX, None);
-        loop {
-            match self.allowance.bulk(bytes) {
-                Err(_) if Instant::now() < deadline => {}
-                outcome => return Ok(outcome?),
-            }
-            let arrived_bytes = self.window.used_capacity();
-            if parked.as_ref().map(Parked::bytes) != Some(arrived_bytes) {
-                drop(parked);
-                parked = Some(self.allowance.park(arrived_bytes)?);
-            }
-            tokio::select! {
-                Some(()) = self.bell.recv() => {}
-                () = sleep(ROOM_CHECK_GAP) => {}
-            }
-        }
-    }
-
-    async fn fill(&mut self, request: &mut Vec<u8>, bytes: usize) -> Result<(), Status> {
-        while request.len() < bytes {
-            if !self.await_unread().await? {
-                return Err(Status::internal("the call ended within a request"));
-            }
-            request.extend_from_slice(&self.take_unread(bytes - request.len()));
-        }
-        Ok(())
-    }
-
-    fn take_unread(&mut self, bytes_max: usize) -> Bytes {
-        let taken = self.unread.split_to(self.unread.len().min(bytes_max));
-        if self.unread.is_empty() {
-            self.unread = Bytes::new();
-            self.window.release_capacity(self.unreleased_bytes).ok();
-        }
-        taken
-    }
-
-    /// Says whether there is any, or the client has closed its side.
-    async fn await_unread(&mut self) -> Result<bool, Status> {
-        while !self.backfill_unread()? {
-            if self.bell.recv().await.is_none() {
-                return self.backfill_unread();
-            }
-        }
-        Ok(true)
-    }
-
-    fn backfill_unread(&mut self) -> Result<bool, Status> {
-        if self.unread.is_empty() {
-            let arrived = &mut *self.arrived.lock().expect("nothing panics under this lock");
-            arrived.refusal.take().map_or(Ok(()), Err)?;
-            if !arrived.bytes.is_empty() {
-                self.unread = Bytes::from_owner(std::mem::replace(arrived, Arrived::new(&self.allowance)));
-                self.unreleased_bytes = self.unread.len();
-            }
-        }
-        Ok(!self.unread.is_empty())
-    }
-}
-
-impl Arrived {
-    fn new(allowance: &Allowance) -> Arrived {
-        Arrived { bytes: Vec::new(), rent: allowance.rent(), refusal: None }
-    }
-
-    /// Says whether there was room.
-    fn push(&mut self, frame: &[u8]) -> bool {
-        self.bytes.extend_from_slice(frame);
-        if let Err(refusal) = self.rent.raise_to(self.bytes.capacity()) {
-            (self.bytes, self.refusal) = (Vec::new(), Some(refusal.into()));
-        }
-        self.refusal.is_none()
-    }
-}
-
-impl AsRef<[u8]> for Arrived {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl Bypass {
-    /// Whoever takes a request is to be done with it before it next waits.
-    pub fn decode<T, M: prost::Message + Default + 'static>(
-        call: &Request<T>,
-    ) -> BoxStream<'static, Result<M, Status>> {
-        let bypass = call.extensions().get::<Bypass>().and_then(|bypass| bypass.0.lock().ok()?.take());
-        let next = async |mut requests: Requests| {
-            let Some(request) = requests.next(|bytes, _| bytes).await? else { return Ok(None) };
-            requests.room = None;
-            if request[0] != 0 {
-                return Err(Status::internal("a request is compressed, though the call named no encoding"));
-            }
-            let request = M::decode(request.slice(PREFIX_BYTES..)).map_err(|why| Status::internal(why.to_string()))?;
-            Ok(Some((request, requests)))
+    /// Only for the call's own task. It is to be done with the request before it next waits.
+    pub fn poll_decode<M: prost::Message + Default>(&self, context: &mut Context) -> Poll<Result<Option<M>, Status>> {
+        let Some(mut request) = ready!(self.lock().poll_next(context, Reader::Own))? else {
+            return Poll::Ready(Ok(None));
         };
-        stream::try_unfold(bypass.expect("this method's calls are given one"), next).boxed()
+        if request[0] != 0 {
+            return Poll::Ready(Err(Status::internal("a request is compressed, though the call named no encoding")));
+        }
+        request.advance(PREFIX_BYTES);
+        Poll::Ready(M::decode(request).map(Some).map_err(|why| Status::internal(why.to_string())))
+    }
+
+    /// Ends each turn of the call's task, whether that has read or not. It gives `None` if the call has broken.
+    pub(super) fn end_turn(&self, context: &mut Context) -> Option<()> {
+        let Cutter { arrivals, allowance, turn_requests, .. } = &mut *self.lock();
+        *turn_requests = 0;
+        arrivals.end_turn(context, allowance)
+    }
+
+    /// While they are, [`Requests::end_turn`] hears if the client leaves.
+    pub(super) fn are_open(&self) -> bool {
+        self.lock().arrivals.is_open()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Cutter> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Cutter {
+    /// With its prefix.
+    fn poll_next(&mut self, context: &mut Context, reader: Reader) -> Poll<Result<Option<Bytes>, Status>> {
+        if self.turn_requests >= REQUESTS_PER_TURN {
+            self.turn_requests = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let request = ready!(self.poll_request(context, reader))?;
+        (self.prefix_bytes, self.rent) = (0, None);
+        self.room.take_if(|_| reader == Reader::Own);
+        self.turn_requests += 1;
+        Poll::Ready(Ok(request))
+    }
+
+    fn poll_request(&mut self, context: &mut Context, reader: Reader) -> Poll<Result<Option<Bytes>, Status>> {
+        let (is_own_task, cut_short) = (reader == Reader::Own, || Status::internal("the call ended within a request"));
+        if self.prefix_bytes == 0 {
+            let unread = ready!(self.arrivals.poll_unread(context, is_own_task))?;
+            if unread.is_empty() {
+                return Poll::Ready(Ok(None));
+            }
+            let stated_bytes = unread.get(1..PREFIX_BYTES).map(|mut length| length.get_u32() as usize);
+            // Nearly all have come whole, and the short ones then need no further room.
+            if let Some(bytes) =
+                stated_bytes.filter(|&it| it <= self.limit.bytes_max && PREFIX_BYTES + it <= unread.len())
+            {
+                ready!(self.poll_room(context, bytes, reader))?;
+                let request = self.arrivals.take(PREFIX_BYTES + bytes);
+                let is_lent = self.arrivals.is_lent();
+                return Poll::Ready(Ok(Some(if is_lent { Bytes::copy_from_slice(&request) } else { request })));
+            }
+        }
+        while self.prefix_bytes < PREFIX_BYTES {
+            if ready!(self.arrivals.poll_unread(context, is_own_task))?.is_empty() {
+                return Poll::Ready(Err(cut_short()));
+            }
+            let part = self.arrivals.take(PREFIX_BYTES - self.prefix_bytes);
+            self.prefix[self.prefix_bytes..][..part.len()].copy_from_slice(&part);
+            self.prefix_bytes += part.len();
+        }
+        let (bytes, Limit { bytes_max, refusal }) = ((&self.prefix[1..]).get_u32() as usize, &self.limit);
+        if bytes > *bytes_max {
+            let words = format!("a request has {bytes} bytes, and this client's limit here is {bytes_max}");
+            return Poll::Ready(Err(refusal(words)));
+        }
+        if self.gathered.is_empty() {
+            ready!(self.poll_room(context, bytes, reader))?;
+            if self.room.is_none() {
+                self.rent.insert(self.allowance.rent()).raise_to(bytes)?;
+            }
+            self.gathered.reserve_exact(PREFIX_BYTES + bytes);
+            self.gathered.extend(self.prefix);
+        }
+        while self.gathered.len() < PREFIX_BYTES + bytes {
+            if ready!(self.arrivals.poll_unread(context, is_own_task))?.is_empty() {
+                return Poll::Ready(Err(cut_short()));
+            }
+            self.gathered.extend_from_slice(&self.arrivals.take(PREFIX_BYTES + bytes - self.gathered.len()));
+        }
+        Poll::Ready(Ok(Some(std::mem::take(&mut self.gathered).into())))
+    }
+
+    fn poll_room(&mut self, context: &mut Context, bytes: usize, reader: Reader) -> Poll<Result<(), Status>> {
+        while bytes > SHORT_REQUEST_BYTES_MAX && self.room.is_none() {
+            match self.allowance.bulk(if reader == Reader::Own { bytes } else { 3 * self.limit.bytes_max }) {
+                Err(_) if self.wait.as_ref().is_none_or(|wait| Instant::now() < wait.deadline) => {
+                    ready!(self.poll_wait(context))?
+                }
+                outcome => (self.room, self.wait) = (Some(outcome?), None),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_wait(&mut self, context: &mut Context) -> Poll<Result<(), Status>> {
+        let wait = self.wait.get_or_insert_with(|| {
+            let (deadline, gap) = (Instant::now() + ROOM_WAIT_MAX, Box::pin(sleep(ROOM_CHECK_GAP)));
+            Box::new(RoomWait { deadline, gap, parked: None })
+        });
+        let arrived_bytes = self.arrivals.watch_bytes(context);
+        if wait.parked.as_ref().map(Parked::bytes) != Some(arrived_bytes) {
+            wait.parked = None;
+            wait.parked = Some(self.allowance.park(arrived_bytes)?);
+        }
+        ready!(wait.gap.as_mut().poll(context));
+        wait.gap.set(sleep(ROOM_CHECK_GAP));
+        Poll::Ready(Ok(()))
     }
 }
