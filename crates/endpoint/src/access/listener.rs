@@ -72,7 +72,7 @@ pub(crate) struct Guests {
     useful_rights: &'static [Right<'static>],
     connections: Quota,
     refusals: Quota,
-    tls_unsent_bytes_max: usize,
+    has_only_producers: bool,
 }
 
 pub(crate) struct Client {
@@ -90,6 +90,8 @@ pub(crate) struct Client {
     pub tls_bytes: usize,
     /// In place of the API's limit for a request.
     pub submit_bytes_max: Option<usize>,
+    /// HTTP/2 then copies them into one write. It would otherwise make a system call for each.
+    has_short_answers: bool,
     /// What it has read in this turn, and may.
     turn: (usize, usize),
     /// `None` if it is let in only to be told that there is none. It then has a `refusal`.
@@ -129,15 +131,15 @@ impl Guests {
     /// A site with several streams may have clients of either kind.
     pub fn of_api(node: NodeId, has_several_streams: bool) -> Guests {
         const RIGHTS: &[Right] = &[Right::Submit(""), Right::Read, Right::Confirm(""), Right::Admin];
-        let (useful_rights, tls_unsent_bytes_max) = match node {
-            _ if has_several_streams => (RIGHTS, UNSENT_BYTES_MAX as usize),
-            NodeId::SENDER => (&RIGHTS[..1], PRODUCERS_UNSENT_BYTES_MAX),
-            _ => (&RIGHTS[1..], UNSENT_BYTES_MAX as usize),
+        let (useful_rights, has_only_producers) = match node {
+            _ if has_several_streams => (RIGHTS, false),
+            NodeId::SENDER => (&RIGHTS[..1], true),
+            _ => (&RIGHTS[1..], false),
         };
         let files = files_max();
         let [connections, refusals] =
             [files - OTHER_FILES.min(files / 2), REFUSALS_MAX.min(files / 32)].map(Quota::new);
-        Guests { listener: "api", protocol: b"h2", useful_rights, connections, refusals, tls_unsent_bytes_max }
+        Guests { listener: "api", protocol: b"h2", useful_rights, connections, refusals, has_only_producers }
     }
 
     pub fn of_admin() -> Guests {
@@ -147,7 +149,7 @@ impl Guests {
             useful_rights: &[Right::Watch],
             connections: Quota::new(ADMIN_CONNECTIONS_MAX.min(files_max() / 16)),
             refusals: Quota::new(0),
-            tls_unsent_bytes_max: UNSENT_BYTES_MAX as usize,
+            has_only_producers: false,
         }
     }
 }
@@ -243,6 +245,7 @@ impl Client {
             is_heard,
             tls_bytes: 0,
             submit_bytes_max: None,
+            has_short_answers: false,
             turn,
             seat,
             refusal,
@@ -285,8 +288,10 @@ impl Client {
         let (stream, rights, tls_bytes): (Pin<Box<dyn Duplex>>, _, _) = match access {
             Some(access) => {
                 let (mut stream, pass) = access.admit(stream, guests.protocol, &has_greeted).await?;
-                stream.get_mut().1.set_buffer_limit(Some(guests.tls_unsent_bytes_max));
-                (Box::pin(stream), Rights::Of { pass, stream: None }, TLS_BYTES + guests.tls_unsent_bytes_max)
+                let unsent_bytes_max =
+                    if guests.has_only_producers { PRODUCERS_UNSENT_BYTES_MAX } else { UNSENT_BYTES_MAX as usize };
+                stream.get_mut().1.set_buffer_limit(Some(unsent_bytes_max));
+                (Box::pin(stream), Rights::Of { pass, stream: None }, TLS_BYTES + unsent_bytes_max)
             }
             None => (Box::pin(stream), Rights::All, 0),
         };
@@ -305,6 +310,7 @@ impl Client {
             is_heard,
             tls_bytes,
             submit_bytes_max: None,
+            has_short_answers: guests.has_only_producers,
             turn,
             seat,
             refusal,
@@ -355,7 +361,7 @@ impl AsyncWrite for Client {
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        !self.has_short_answers && self.stream.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
