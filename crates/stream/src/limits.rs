@@ -24,6 +24,9 @@ pub const LOOKUP_STEPS_MAX: usize = (1 << 18) - 1;
 pub const LOOKUP_CHECKSUMS_MAX: usize = 128;
 /// A check of the invariants looks at so many batches and producers, since it follows every step of a simulation.
 pub const CHECKED_ITEMS_MAX: usize = 16;
+/// The line at a full window has so many producers and requests, in 20 MiB. Others are taken while a quarter is free.
+pub const LINE_PRODUCERS_MAX: usize = 1 << 15;
+pub const LINE_OFFERS_MAX: usize = 1 << 18;
 /// So many of a name's last running checksums are kept, in memory and through pruning.
 pub const CHECKSUMS_PER_NAME_MAX: usize = 4096;
 /// Of all names in a sender's memory, in 8 to 16 MiB. Others are looked up.

@@ -1,62 +1,178 @@
-//! Bounds what is taken and unsaved, and is as open to long requests as to short ones.
+//! Bounds what is taken and unsaved, and gives out its room in the order in which messages were first offered.
 //!
-//! Short requests would take each bit of room as it comes free, and a long one would never find enough. So once one has
-//! been refused and room comes free, all need as much as that one did, until the window has plenty again.
+//! Room would otherwise go to whoever asks first after a receipt: to the lucky, and to short requests. So refused messages
+//! stand in a line. Room that comes free is kept for those at its front, until their producers send them again.
 
 use std::array::from_fn;
+use std::collections::{BTreeMap, VecDeque};
+
+use scree_log::Span;
+
+use crate::ProducerId;
+use crate::limits::{LINE_OFFERS_MAX, LINE_PRODUCERS_MAX};
 
 /// A number of messages, and their bytes.
 pub type Amount = [u64; 2];
 
-/// No request makes others wait for more than this part of the window.
-const DEMAND_SHARE: u64 = 4;
+/// No more than this part of the window is kept for others.
+const KEPT_SHARE: u64 = 4;
 
+#[derive(Default)]
 pub struct Window {
     size: Amount,
-    /// The longest of the refused requests.
-    refused: Amount,
-    /// The room that any request needs for now.
-    demand: Amount,
+    line: VecDeque<Offer>,
+    places: BTreeMap<ProducerId, Place>,
+    /// The sum of the places'.
+    kept: Amount,
+    /// Room has come free since the first refusal. Until then none is kept, since it might never be used.
+    is_moving: bool,
+    /// Since the absent were last dropped.
+    admitted: Amount,
+}
+
+/// Consecutive messages of one producer.
+#[derive(Clone, Copy)]
+pub struct Offer {
+    pub producer: ProducerId,
+    pub seqs: Span,
+    pub amount: Amount,
+}
+
+#[derive(Default)]
+struct Place {
+    /// The last seqs that are taken, that have reached the front of the line, and that are in it.
+    taken_through: u64,
+    called_through: u64,
+    offered_through: u64,
+    kept: Amount,
+    is_present: bool,
 }
 
 impl Window {
     pub fn new(size: Amount) -> Window {
-        Window { size, refused: [0; 2], demand: [0; 2] }
+        Window { size, ..Window::default() }
     }
 
     pub fn could_hold(&self, request: Amount) -> bool {
-        (0..2).all(|unit| request[unit] <= self.size[unit])
+        fits(request, self.size)
     }
 
-    pub fn admits(&mut self, unsaved: Amount, request: Amount) -> bool {
-        let room: Amount = from_fn(|unit| self.size[unit].saturating_sub(unsaved[unit]));
-        if (0..2).all(|unit| room[unit] > self.size[unit] / 2) {
+    /// It must begin with its producer's next message.
+    pub fn admits(&mut self, unsaved: Amount, offer: Offer) -> bool {
+        let room = less(self.size, unsaved);
+        if !self.places.is_empty() && (0..2).all(|unit| room[unit] > self.size[unit] / 2) {
             *self = Window::new(self.size);
         }
-        let fits = (0..2).all(|unit| request[unit].max(self.demand[unit]) <= room[unit]);
-        if !fits {
-            self.refused = from_fn(|unit| request[unit].min(self.size[unit] / DEMAND_SHARE).max(self.refused[unit]));
+        self.call_front(room);
+        let is_called = self.places.get(&offer.producer).is_some_and(|place| place.called_through >= offer.seqs.first);
+        let with_others = match self.line.is_empty() {
+            _ if is_called || !self.is_moving => offer.amount,
+            true => self.capped(plus(offer.amount, self.kept)),
+            false => self.capped(self.size),
+        };
+        if fits(offer.amount, room) && fits(with_others, room) {
+            self.note_admitted(offer);
+            return true;
         }
-        fits
+        if self.places.len() < LINE_PRODUCERS_MAX {
+            self.places
+                .entry(offer.producer)
+                .or_insert(Place { offered_through: offer.seqs.first - 1, ..Place::default() });
+        }
+        self.note_refused(offer);
+        false
+    }
+
+    /// Also for a request that was under way behind a refused one. Those show how much its producer has waiting.
+    pub fn note_refused(&mut self, Offer { producer, seqs, amount }: Offer) {
+        let Some(place) = self.places.get_mut(&producer) else { return };
+        place.is_present = true;
+        let next = place.offered_through + 1;
+        if (seqs.first..=seqs.last).contains(&next) && self.line.len() < LINE_OFFERS_MAX {
+            place.offered_through = seqs.last;
+            let amount = amount.map(|whole| whole * (seqs.last - next + 1) / (seqs.last - seqs.first + 1));
+            self.line.push_back(Offer { producer, seqs: Span::new(next, seqs.last), amount: self.capped(amount) });
+        }
     }
 
     pub fn note_saved(&mut self) {
-        self.demand = self.refused;
+        self.is_moving = !self.places.is_empty();
     }
+
+    fn call_front(&mut self, room: Amount) {
+        while let Some(&Offer { producer, seqs, amount }) = self.line.front().filter(|_| self.is_moving) {
+            if let Some(place) = self.places.get_mut(&producer).filter(|place| place.taken_through < seqs.last) {
+                if !fits(plus(self.kept, amount), room) {
+                    return;
+                }
+                (place.called_through, place.kept, self.kept) =
+                    (seqs.last, plus(place.kept, amount), plus(self.kept, amount));
+            }
+            self.line.pop_front();
+        }
+    }
+
+    fn note_admitted(&mut self, Offer { producer, seqs, amount }: Offer) {
+        if let Some(place) = self.places.get_mut(&producer) {
+            let left = if seqs.last < place.called_through { less(place.kept, amount) } else { [0; 2] };
+            self.kept = less(self.kept, less(place.kept, left));
+            (place.taken_through, place.kept, place.is_present) = (seqs.last, left, true);
+            if place.offered_through <= seqs.last {
+                self.places.remove(&producer);
+            }
+        }
+        self.admitted = plus(self.admitted, amount);
+        if !fits(self.admitted, self.size) {
+            self.drop_absent();
+        }
+    }
+
+    /// Those that have not asked again while a whole window was admitted.
+    fn drop_absent(&mut self) {
+        self.places.retain(|_, place| std::mem::take(&mut place.is_present));
+        self.kept = self.places.values().fold([0; 2], |sum, place| plus(sum, place.kept));
+        self.admitted = [0; 2];
+    }
+
+    fn capped(&self, amount: Amount) -> Amount {
+        from_fn(|unit| amount[unit].min(self.size[unit] / KEPT_SHARE))
+    }
+}
+
+fn fits(amount: Amount, room: Amount) -> bool {
+    (0..2).all(|unit| amount[unit] <= room[unit])
+}
+
+fn plus(one: Amount, other: Amount) -> Amount {
+    from_fn(|unit| one[unit].saturating_add(other[unit]))
+}
+
+fn less(one: Amount, other: Amount) -> Amount {
+    from_fn(|unit| one[unit].saturating_sub(other[unit]))
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha20Rng;
+
     use super::*;
+
+    fn offer(producer: usize, taken: u64, count: u64) -> Offer {
+        let seqs = Span::new(taken + 1, taken + count);
+        Offer { producer: ProducerId::of(&producer.to_string()), seqs, amount: [count; 2] }
+    }
 
     /// In each step 10 messages are saved. Short requests offer 12 a step, and every seventh step brings a long one.
     fn long_requests_taken(long: u64, [messages, bytes]: Amount) -> usize {
-        let (mut window, mut unsaved) = (Window::new([messages, bytes]), 1000);
+        let (mut window, mut unsaved, mut taken) = (Window::new([messages, bytes]), 1000, [0; 2]);
         let mut offer = |saved, request| {
+            let producer = usize::from(request == long);
             unsaved -= saved;
             window.note_saved();
-            let is_taken = window.admits([unsaved; 2], [request; 2]);
+            let is_taken = window.admits([unsaved; 2], offer(producer, taken[producer], request));
             unsaved += if is_taken { request } else { 0 };
+            taken[producer] += if is_taken { request } else { 0 };
             assert!(unsaved <= 1000);
             is_taken
         };
@@ -80,9 +196,42 @@ mod tests {
         let mut window = Window::new([1000; 2]);
         let admits = |(unsaved, request)| {
             window.note_saved();
-            window.admits([unsaved; 2], [request; 2])
+            window.admits([unsaved; 2], offer(unsaved as usize, 0, request))
         };
         let offers = [(600, 1000), (750, 1), (751, 1), (499, 1), (999, 1)];
         assert_eq!(offers.map(admits), [false, true, false, true, true]);
+    }
+
+    /// Twice as many messages fall due as are saved. Each producer offers all of its own in requests of 4, at random
+    /// moments. Gives the shortest and the longest wait, in steps, of those that are admitted near the end.
+    fn waits(rates: &[u64], leavers: usize) -> [u64; 2] {
+        let (mut window, mut unsaved, mut rng) = (Window::new([2000; 2]), 2000, ChaCha20Rng::seed_from_u64(1));
+        let (mut taken, mut waits) = (vec![0; rates.len()], Vec::new());
+        (0..leavers).for_each(|leaver| _ = window.admits([unsaved; 2], offer(rates.len() + leaver, 0, 100)));
+        for step in 1..=400 {
+            unsaved -= rates.iter().sum::<u64>() / 2;
+            window.note_saved();
+            for producer in (0..rates.len()).map(|_| rng.random_range(0..rates.len())) {
+                let mut requests = (taken[producer]..(step * rates[producer]).saturating_sub(3)).step_by(4);
+                while requests.next().is_some() && window.admits([unsaved; 2], offer(producer, taken[producer], 4)) {
+                    waits.extend((step > 390).then(|| step - taken[producer] / rates[producer]));
+                    (unsaved, taken[producer]) = (unsaved + 4, taken[producer] + 4);
+                }
+                requests.for_each(|after| window.note_refused(offer(producer, after, 4)));
+            }
+        }
+        assert!(unsaved > 1750, "room is kept for nobody");
+        [waits.iter().min(), waits.iter().max()].map(|wait| *wait.unwrap())
+    }
+
+    #[test]
+    fn light_and_busy_producers_wait_alike_at_a_full_window() {
+        let [shortest, longest] = waits(&[40, 20, 10, 2, 2, 2, 1, 1, 1, 1], 0);
+        assert!(longest < shortest + 20, "{shortest} to {longest}");
+    }
+
+    #[test]
+    fn producers_that_have_left_lose_their_room() {
+        waits(&[40, 20, 10, 2, 2, 2, 1, 1, 1, 1], 10);
     }
 }
