@@ -13,7 +13,7 @@ use rustix::fs::{AtFlags, OFlags, Statx, StatxFlags};
 use crate::disk::PAGE_BYTES;
 use crate::listing::{Listing, is_unsealed};
 use crate::lock::lock;
-use crate::{Disk, File, Syncing, Volume};
+use crate::{Disk, File, Syncing, Volume, remove_in_slices};
 
 /// Of a longer write, the disk gets each such piece while the next is still being copied.
 const WRITEBACK_BYTES: usize = 512 << 10;
@@ -192,7 +192,7 @@ impl Disk for Folder {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.follow_path()?;
-        fs::remove_file(self.path.join(name))
+        remove_in_slices(&self.path.join(name))
     }
 
     fn sync(&self) -> io::Result<()> {

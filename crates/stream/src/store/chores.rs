@@ -284,7 +284,8 @@ impl Chores {
                 self.prunable_through = due;
                 break;
             }
-            if self.role == Role::Sender && !checksums.take_from_file(last, || store.base()) {
+            let is_behind = self.log.segment_around(last + 1).is_some_and(|next| next.last <= due);
+            if self.role == Role::Sender && !checksums.take_from_file(last, is_behind, || store.base()) {
                 break;
             }
             // The sender prunes for the receiver too, where that would do the same.

@@ -83,7 +83,7 @@ impl PrunedChecksums {
     }
 
     /// Gives how many bytes it has read of the file that ends at `last`, and whether they had anything to keep.
-    fn read_file(&self, last: u64, base: &Base, do_expire: bool) -> (usize, bool) {
+    fn read_file(&self, last: u64, base: &Base, do_expire: bool, is_behind: bool) -> (usize, bool) {
         let files = self.log.files_in(Span::new(last, last));
         let span = Span::new(files.iter().map(|(_, file)| file.first).min().unwrap_or(last), last);
         // Lookups do not wait for the file to be read.
@@ -103,7 +103,9 @@ impl PrunedChecksums {
                 has_changed = true;
             }
         };
-        Cursor::new(&self.log, span.first)
+        // The page cache would read ahead, and commits would wait behind megabytes. That is only worth it in a backlog.
+        let cursor = if is_behind { Cursor::new } else { Cursor::uncached };
+        cursor(&self.log, span.first)
             .survey(span, |record| {
                 bytes += record.body.len();
                 runs_in(&record.body, &mut take).map_err(invalid)
@@ -138,13 +140,14 @@ impl PrunedChecksums {
 
 impl Pruning<'_> {
     /// Precedes the removal of the file that ends at `last`. Says whether that may go now, or must wait for the next tending.
-    pub fn take_from_file(&mut self, last: u64, base: impl FnOnce() -> Arc<Base>) -> bool {
+    pub fn take_from_file(&mut self, last: u64, is_behind: bool, base: impl FnOnce() -> Arc<Base>) -> bool {
         if last <= self.expired_through {
             return true;
         } else if self.bytes_read >= PRUNED_BYTES_PER_TENDING {
             return self.is_full;
         }
-        let (bytes, has_changed) = self.kept.read_file(last, self.base.get_or_insert_with(base), self.do_expire);
+        let (bytes, has_changed) =
+            self.kept.read_file(last, self.base.get_or_insert_with(base), self.do_expire, is_behind);
         self.bytes_read += bytes;
         // The pruning itself may need what room is left.
         if has_changed && !self.is_full {

@@ -76,7 +76,7 @@ impl Undo {
     /// For a file whose removal has been synced.
     pub fn forget_file(&self, inode: u64) -> io::Result<()> {
         if_present(fs::remove_file(self.writes_path(inode)))?;
-        if_present(fs::remove_file(self.limbo_path(inode)))
+        if_present(scree_log::remove_in_slices(&self.limbo_path(inode)))
     }
 
     /// Declares all of the data folder synced.
