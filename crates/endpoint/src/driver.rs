@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::task::Waker;
 use std::thread;
 use std::time::Duration;
 
@@ -26,6 +27,11 @@ pub trait Driven: Send + 'static {
 
     /// Passes on to clients and to the other members what has changed.
     fn publish(&mut self, now: Instant);
+
+    /// Of the calls that it has published something for. They are woken outside the lock.
+    fn take_wakers(&mut self) -> Vec<Waker> {
+        Vec::new()
+    }
 }
 
 /// The sender or the receiver.
@@ -66,7 +72,8 @@ pub trait Role: Driven {
 }
 
 pub struct Driver<R> {
-    state: Mutex<State<R>>,
+    /// The standard lock wakes one sleeper only once the last has run. Many busy threads then sleep while it is free.
+    state: parking_lot::Mutex<State<R>>,
     /// Each worker has at most one job out, which bounds these queues.
     workers: [(Worker, mpsc::Sender<Job>); 2],
     /// What the far end has under way bounds this queue. An empty list only has the timer set again.
@@ -87,6 +94,8 @@ struct State<R> {
     jobs_since: [Option<Instant>; 2],
     /// Dropped by the thread for news, on its next round.
     echo: Option<oneshot::Sender<()>>,
+    /// It stays set after a panic.
+    is_being_driven: bool,
 }
 
 impl<R: Driven> Driver<R> {
@@ -100,7 +109,7 @@ impl<R: Driven> Driver<R> {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
         let (news, arrivals) = mpsc::channel();
         let workers = [(Worker::Commit, commit), (Worker::Background, background)];
-        let state = Mutex::new(State { role, timer_due: None, jobs_since: [None; 2], echo: None });
+        let state = State { role, timer_due: None, jobs_since: [None; 2], echo: None, is_being_driven: false }.into();
         let (packet_gap_us, reads_since) = Default::default();
         let driver = Arc::new(Driver { state, workers, news, mesh_endpoint, port, packet_gap_us, clock, reads_since });
         let (fed, store) = (driver.clone(), store.clone());
@@ -119,6 +128,7 @@ impl<R: Driven> Driver<R> {
     /// Feeds the machine, then carries out whatever it asks for.
     pub fn drive<T>(&self, feed: impl FnOnce(&mut R, Instant) -> T) -> T {
         let mut state = self.lock();
+        state.is_being_driven = true;
         let now = self.clock.now();
         let result = feed(&mut state.role, now);
         self.start_jobs(&mut state, now);
@@ -130,6 +140,10 @@ impl<R: Driven> Driver<R> {
             state.timer_due = Some(deadline);
             self.handle_events(Vec::new());
         }
+        let wakers = state.role.take_wakers();
+        state.is_being_driven = false;
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
         result
     }
 
@@ -232,8 +246,10 @@ impl<R: Driven> Driver<R> {
         self.reads_since.lock().expect("nothing panics under this lock")
     }
 
-    fn lock(&self) -> MutexGuard<'_, State<R>> {
-        self.state.lock().expect("a panic in the machine is not survived")
+    fn lock(&self) -> parking_lot::MutexGuard<'_, State<R>> {
+        let state = self.state.lock();
+        assert!(!state.is_being_driven, "a panic in the machine is not survived");
+        state
     }
 }
 

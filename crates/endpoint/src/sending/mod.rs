@@ -6,6 +6,7 @@ mod shared_names;
 pub mod submit;
 mod switchboard;
 
+use std::task::Waker;
 use std::time::Duration;
 
 use scree_base::Instant;
@@ -110,6 +111,10 @@ impl Driven for Sending {
         }
         self.has_logged_loss = self.has_logged_loss || log_loss(sender, self.leadership.stream.as_deref());
         self.gauge.handle_fill(now, sender.fill());
+    }
+
+    fn take_wakers(&mut self) -> Vec<Waker> {
+        std::mem::take(&mut self.switchboard.wakers)
     }
 }
 

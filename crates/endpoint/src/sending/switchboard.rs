@@ -9,6 +9,8 @@ use scree_stream::{Answer, ProducerId};
 #[derive(Default)]
 pub struct Switchboard {
     calls: HashMap<ProducerId, Vec<Arc<Mailbox>>>,
+    /// Of the calls that have been given an answer.
+    pub wakers: Vec<Waker>,
 }
 
 impl Switchboard {
@@ -24,9 +26,9 @@ impl Switchboard {
         }
     }
 
-    pub fn announce(&self, producer: ProducerId, answer: &Answer) {
+    pub fn announce(&mut self, producer: ProducerId, answer: &Answer) {
         for mailbox in self.calls.get(&producer).into_iter().flatten() {
-            mailbox.put(answer.clone());
+            self.wakers.extend(mailbox.put(answer.clone()));
         }
     }
 }
@@ -47,16 +49,14 @@ struct Unsent {
 }
 
 impl Mailbox {
-    pub fn put(&self, answer: Answer) {
+    /// Gives the call's waker, which a call that puts its own answer does not need.
+    pub fn put(&self, answer: Answer) -> Option<Waker> {
         let mut unsent = self.lock();
         let reason = |answer: &Answer| answer.refusal.as_ref().map(|refusal| (refusal.reason, refusal.next_seq));
         let other = unsent.last.take().filter(|last| reason(last) != reason(&answer));
         unsent.earlier.extend(other);
         unsent.last = Some(answer);
-        if let Some(call) = unsent.call.take() {
-            drop(unsent);
-            call.wake();
-        }
+        unsent.call.take()
     }
 
     pub fn poll_take(&self, context: &Context) -> Poll<Answer> {
@@ -86,7 +86,7 @@ mod tests {
     fn a_stalled_call_keeps_its_refusal_and_the_newest_counts() {
         let mailbox = Mailbox::default();
         mailbox.put(answer(1, Some(Reason::WindowFull)));
-        (2..1000).for_each(|count| mailbox.put(answer(count, None)));
+        (2..1000).for_each(|count| _ = mailbox.put(answer(count, None)));
         let take = || mailbox.poll_take(&Context::from_waker(Waker::noop())).map(|answer| answer.accepted_through);
         assert_eq!([take(), take(), take()], [Poll::Ready(1), Poll::Ready(999), Poll::Pending]);
     }
