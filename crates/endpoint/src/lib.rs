@@ -168,7 +168,7 @@ fn serve(
     let api = grpc::health::add_to(grpc::services(hosted.clone()), hosted.clone(), node, is_member)?;
     let clients = service::start(endpoint.api, ("clients", CLIENT_THREADS), for_clients, |listener| {
         entrance.send_replace(Some(listener.admitted.clone()));
-        service::grpc(listener, api, budget)
+        tokio::spawn(service::grpc(listener, api, budget))
     })?;
     threads.send_replace(Some(clients.handles()));
     let scheme = if papers.access.is_some() { "https" } else { "http" };

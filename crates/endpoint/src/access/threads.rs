@@ -17,7 +17,7 @@ const HANDSHAKE_THREADS_MAX: usize = 8;
 /// They end when this is dropped.
 pub(crate) struct Threads {
     serving: Vec<Runtime>,
-    /// A crowd's handshakes take seconds, for which those who are in must not wait.
+    /// A crowd's handshakes take seconds, for which those who are in must not wait. Nor must it wait for them.
     handshakes: Option<Runtime>,
 }
 
@@ -26,9 +26,10 @@ pub(crate) struct Threads {
 pub(crate) struct Handles(pub Arc<[Handle]>);
 
 impl Threads {
-    pub fn start(name: &str, count: usize, has_handshakes: bool) -> io::Result<Threads> {
+    pub fn start(name: &str, count: usize, has_tls: bool) -> io::Result<Threads> {
         let spare_cores = std::thread::available_parallelism().map_or(1, NonZero::get).div_ceil(2);
-        let handshakes = has_handshakes.then(|| start_runtime("handshakes", spare_cores.min(HANDSHAKE_THREADS_MAX)));
+        let handshake_threads = if has_tls { spare_cores.min(HANDSHAKE_THREADS_MAX) } else { 1 };
+        let handshakes = (has_tls || count > 1).then(|| start_runtime("handshakes", handshake_threads));
         let serving = (0..count).map(|_| start_runtime(name, 1)).collect::<io::Result<_>>()?;
         Ok(Threads { serving, handshakes: handshakes.transpose()? })
     }

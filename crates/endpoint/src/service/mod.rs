@@ -27,7 +27,7 @@ use crate::access::{Access, GuardedListener, Guests, Threads};
 /// After a failover all producers call at once. The kernel cuts this to its own limit.
 const BACKLOG: i32 = 1 << 15;
 
-/// Serves on threads of its own.
+/// Serves on threads of its own. What `serve` itself spawns runs beside the listener.
 pub fn start<F: Future<Output: Send> + Send + 'static>(
     address: SocketAddr,
     (callers, threads): (&str, usize),
