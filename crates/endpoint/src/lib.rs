@@ -63,9 +63,10 @@ pub use self::watch::{
 };
 use crate::access::{Guests, for_admins};
 
-/// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two. More
-/// threads only cost cores, even at the top rate (`journal/cheaper-planning.md`).
-const CLIENT_THREADS: usize = 2;
+/// Half of the cores, within these. One receipt is answered on dozens of calls, and a message that has a request to
+/// itself takes 50 µs of these threads (`journal/clients-threads.md`).
+const CLIENT_THREADS_MIN: usize = 2;
+const CLIENT_THREADS_MAX: usize = 6;
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
 /// has tried to open its streams, and listens on all its addresses.
@@ -166,7 +167,9 @@ fn serve(
         }
     })?;
     let api = grpc::health::add_to(grpc::services(hosted.clone()), hosted.clone(), node, is_member)?;
-    let clients = service::start(endpoint.api, ("clients", CLIENT_THREADS), for_clients, |listener| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let count = (cores / 2).clamp(CLIENT_THREADS_MIN, CLIENT_THREADS_MAX);
+    let clients = service::start(endpoint.api, ("clients", count), for_clients, |listener| {
         entrance.send_replace(Some(listener.admitted.clone()));
         tokio::spawn(service::grpc(listener, api, budget))
     })?;
