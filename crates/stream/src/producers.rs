@@ -1,5 +1,6 @@
 //! How far each producer has come, and which names the stream has forgotten.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -27,12 +28,25 @@ pub const RETRYING_SUFFIX: &str = "+r";
 const REQUEST_ENDS_MAX: usize = 5 + 1;
 
 /// Stands for a producer's name, in the same small size however long the name is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ProducerId([u8; 16]);
 
 impl ProducerId {
     pub fn of(name: &str) -> ProducerId {
         ProducerId(*blake3::hash(name.as_bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// That of the bytes. Each request is looked up in several trees, and arrays are compared by a call.
+impl Ord for ProducerId {
+    fn cmp(&self, other: &ProducerId) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for ProducerId {
+    fn partial_cmp(&self, other: &ProducerId) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
