@@ -16,11 +16,14 @@ pub type Amount = [u64; 2];
 
 /// No more than this part of the window is kept for others.
 const KEPT_SHARE: u64 = 4;
+/// A longer line takes only one request of each producer, so that no backlog can hold up the others for long.
+const LINE_WINDOWS_MAX: u64 = 2;
 
 #[derive(Default)]
 pub struct Window {
     size: Amount,
     line: VecDeque<Offer>,
+    line_amount: Amount,
     places: BTreeMap<ProducerId, Place>,
     /// The sum of the places'.
     kept: Amount,
@@ -75,10 +78,14 @@ impl Window {
             return true;
         }
         if self.places.len() < LINE_PRODUCERS_MAX {
-            self.places
-                .entry(offer.producer)
-                .or_insert(Place { offered_through: offer.seqs.first - 1, ..Place::default() });
+            let taken_through = offer.seqs.first - 1;
+            self.places.entry(offer.producer).or_insert(Place {
+                taken_through,
+                offered_through: taken_through,
+                ..Place::default()
+            });
         }
+        self.places.entry(offer.producer).and_modify(|place| place.is_present = true);
         self.note_refused(offer);
         false
     }
@@ -86,12 +93,15 @@ impl Window {
     /// Also for a request that was under way behind a refused one. Those show how much its producer has waiting.
     pub fn note_refused(&mut self, Offer { producer, seqs, amount }: Offer) {
         let Some(place) = self.places.get_mut(&producer) else { return };
-        place.is_present = true;
         let next = place.offered_through + 1;
-        if (seqs.first..=seqs.last).contains(&next) && self.line.len() < LINE_OFFERS_MAX {
+        let is_short = fits(self.line_amount, self.size.map(|size| size.saturating_mul(LINE_WINDOWS_MAX)));
+        let has_room = (is_short || place.offered_through <= place.taken_through) && self.line.len() < LINE_OFFERS_MAX;
+        if (seqs.first..=seqs.last).contains(&next) && has_room {
             place.offered_through = seqs.last;
             let amount = amount.map(|whole| whole * (seqs.last - next + 1) / (seqs.last - seqs.first + 1));
-            self.line.push_back(Offer { producer, seqs: Span::new(next, seqs.last), amount: self.capped(amount) });
+            let amount = self.capped(amount);
+            self.line.push_back(Offer { producer, seqs: Span::new(next, seqs.last), amount });
+            self.line_amount = plus(self.line_amount, amount);
         }
     }
 
@@ -109,6 +119,7 @@ impl Window {
                     (seqs.last, plus(place.kept, amount), plus(self.kept, amount));
             }
             self.line.pop_front();
+            self.line_amount = less(self.line_amount, amount);
         }
     }
 
@@ -204,34 +215,46 @@ mod tests {
 
     /// Twice as many messages fall due as are saved. Each producer offers all of its own in requests of 4, at random
     /// moments. Gives the shortest and the longest wait, in steps, of those that are admitted near the end.
-    fn waits(rates: &[u64], leavers: usize) -> [u64; 2] {
-        let (mut window, mut unsaved, mut rng) = (Window::new([2000; 2]), 2000, ChaCha20Rng::seed_from_u64(1));
+    fn waits(rates: &[u64], leavers: usize, steps: u64) -> [u64; 2] {
+        let (mut window, mut unsaved, mut rng) = (Window::new([7000; 2]), 7000, ChaCha20Rng::seed_from_u64(1));
         let (mut taken, mut waits) = (vec![0; rates.len()], Vec::new());
         (0..leavers).for_each(|leaver| _ = window.admits([unsaved; 2], offer(rates.len() + leaver, 0, 100)));
-        for step in 1..=400 {
+        for step in 1..=steps {
             unsaved -= rates.iter().sum::<u64>() / 2;
             window.note_saved();
             for producer in (0..rates.len()).map(|_| rng.random_range(0..rates.len())) {
                 let mut requests = (taken[producer]..(step * rates[producer]).saturating_sub(3)).step_by(4);
                 while requests.next().is_some() && window.admits([unsaved; 2], offer(producer, taken[producer], 4)) {
-                    waits.extend((step > 390).then(|| step - taken[producer] / rates[producer]));
+                    waits.extend((step > steps - 10).then(|| step - taken[producer] / rates[producer]));
                     (unsaved, taken[producer]) = (unsaved + 4, taken[producer] + 4);
                 }
                 requests.for_each(|after| window.note_refused(offer(producer, after, 4)));
             }
         }
-        assert!(unsaved > 1750, "room is kept for nobody");
+        assert!(unsaved > 6500, "room is kept for nobody");
         [waits.iter().min(), waits.iter().max()].map(|wait| *wait.unwrap())
     }
 
     #[test]
     fn light_and_busy_producers_wait_alike_at_a_full_window() {
-        let [shortest, longest] = waits(&[40, 20, 10, 2, 2, 2, 1, 1, 1, 1], 0);
+        let [shortest, longest] = waits(&[40, 20, 10, 2, 2, 2, 1, 1, 1, 1], 0, 300);
         assert!(longest < shortest + 20, "{shortest} to {longest}");
     }
 
     #[test]
     fn producers_that_have_left_lose_their_room() {
-        waits(&[40, 20, 10, 2, 2, 2, 1, 1, 1, 1], 10);
+        waits(&[40, 20, 10, 2, 2, 2, 1, 1, 1, 1], 20, 600);
+    }
+
+    #[test]
+    fn a_backlog_of_any_length_holds_up_a_newcomer_for_two_windows() {
+        let mut window = Window::new([1000; 2]);
+        window.admits([1000; 2], offer(0, 0, 10));
+        (1..10_000).for_each(|request| window.note_refused(offer(0, 10 * request, 10)));
+        let is_newcomers_turn = |request: u64| {
+            window.note_saved();
+            window.admits([990; 2], offer(1, 0, 1)) || !window.admits([990; 2], offer(0, 10 * request, 10))
+        };
+        assert_eq!((0..10_000).position(is_newcomers_turn), Some(201));
     }
 }
