@@ -1,9 +1,11 @@
 //! Gives a stream machine its disk, its mesh endpoint and its clock.
 
+mod lock;
+
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
-use std::task::Waker;
+use std::task::{self, Poll, Waker};
 use std::thread;
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use scree_net::{Clock, Handle};
 use scree_stream::{Endpoint, Job, Machine, MeshCall, Report, Settings, Store, Worker};
 use tokio::sync::oneshot;
 
+use self::lock::Lock;
 use super::leadership::Leadership;
 use crate::gauge::Gauge;
 
@@ -72,8 +75,7 @@ pub trait Role: Driven {
 }
 
 pub struct Driver<R> {
-    /// The standard lock wakes one sleeper only once the last has run. Many busy threads then sleep while it is free.
-    state: parking_lot::Mutex<State<R>>,
+    state: Lock<State<R>>,
     /// Each worker has at most one job out, which bounds these queues.
     workers: [(Worker, mpsc::Sender<Job>); 2],
     /// What the far end has under way bounds this queue. An empty list only has the timer set again.
@@ -94,8 +96,6 @@ struct State<R> {
     jobs_since: [Option<Instant>; 2],
     /// Dropped by the thread for news, on its next round.
     echo: Option<oneshot::Sender<()>>,
-    /// It stays set after a panic.
-    is_being_driven: bool,
 }
 
 impl<R: Driven> Driver<R> {
@@ -109,7 +109,7 @@ impl<R: Driven> Driver<R> {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
         let (news, arrivals) = mpsc::channel();
         let workers = [(Worker::Commit, commit), (Worker::Background, background)];
-        let state = State { role, timer_due: None, jobs_since: [None; 2], echo: None, is_being_driven: false }.into();
+        let state = Lock::new(State { role, timer_due: None, jobs_since: [None; 2], echo: None });
         let (packet_gap_us, reads_since) = Default::default();
         let driver = Arc::new(Driver { state, workers, news, mesh_endpoint, port, packet_gap_us, clock, reads_since });
         let (fed, store) = (driver.clone(), store.clone());
@@ -127,24 +127,18 @@ impl<R: Driven> Driver<R> {
 
     /// Feeds the machine, then carries out whatever it asks for.
     pub fn drive<T>(&self, feed: impl FnOnce(&mut R, Instant) -> T) -> T {
-        let mut state = self.lock();
-        state.is_being_driven = true;
-        let now = self.clock.now();
-        let result = feed(&mut state.role, now);
-        self.start_jobs(&mut state, now);
-        self.call_mesh(state.role.machine());
-        state.role.publish(now);
-        if let Some(deadline) = state.role.machine().poll_timeout()
-            && state.timer_due.is_none_or(|due| deadline < due)
-        {
-            state.timer_due = Some(deadline);
-            self.handle_events(Vec::new());
-        }
-        let wakers = state.role.take_wakers();
-        state.is_being_driven = false;
-        drop(state);
-        wakers.into_iter().for_each(Waker::wake);
-        result
+        wake(self.state.hold_for_long(|state| self.run(state, feed)))
+    }
+
+    /// The same for one request, which follows [`Driver::poll_lull`].
+    pub fn drive_briefly<T>(&self, feed: impl FnOnce(&mut R, Instant) -> T) -> T {
+        let outcome = self.run(&mut self.lock(), feed);
+        wake(outcome)
+    }
+
+    /// It is ready while a request is unlikely to wait long for the lock.
+    pub fn poll_lull(&self, context: &task::Context) -> Poll<()> {
+        self.state.poll_lull(context)
     }
 
     /// Returns at once, so that the mesh thread neither waits for the lock nor checks receipts and digests.
@@ -192,6 +186,21 @@ impl<R: Driven> Driver<R> {
         self.lock().echo = Some(echo);
         self.handle_events(Vec::new());
         heard.await.ok();
+    }
+
+    fn run<T>(&self, state: &mut State<R>, feed: impl FnOnce(&mut R, Instant) -> T) -> (T, Vec<Waker>) {
+        let now = self.clock.now();
+        let result = feed(&mut state.role, now);
+        self.start_jobs(state, now);
+        self.call_mesh(state.role.machine());
+        state.role.publish(now);
+        if let Some(deadline) = state.role.machine().poll_timeout()
+            && state.timer_due.is_none_or(|due| deadline < due)
+        {
+            state.timer_due = Some(deadline);
+            self.handle_events(Vec::new());
+        }
+        (result, state.role.take_wakers())
     }
 
     fn start_jobs(&self, state: &mut State<R>, now: Instant) {
@@ -246,11 +255,14 @@ impl<R: Driven> Driver<R> {
         self.reads_since.lock().expect("nothing panics under this lock")
     }
 
-    fn lock(&self) -> parking_lot::MutexGuard<'_, State<R>> {
-        let state = self.state.lock();
-        assert!(!state.is_being_driven, "a panic in the machine is not survived");
-        state
+    fn lock(&self) -> MutexGuard<'_, State<R>> {
+        self.state.hold_briefly()
     }
+}
+
+fn wake<T>((result, wakers): (T, Vec<Waker>)) -> T {
+    wakers.into_iter().for_each(Waker::wake);
+    result
 }
 
 #[cfg(test)]

@@ -204,7 +204,7 @@ impl Call {
             self.needs_lookup_since =
                 needs_lookup.then(|| self.needs_lookup_since.unwrap_or_else(std::time::Instant::now));
             let next = match self.has_client_closed {
-                false if may_read => requests(context)?,
+                false if may_read && self.driver.poll_lull(context).is_ready() => requests(context)?,
                 true if is_done => return Poll::Ready(Ok(None)),
                 _ => Poll::Pending,
             };
@@ -349,7 +349,7 @@ impl Call {
     /// Says whether it got past without a refusal. Repeats that are not the stream's end the call, ahead of the counts
     /// that wait in its mailbox.
     fn submit(&mut self, first_seq: u64, payloads: &[impl Content]) -> Result<Poll<bool>, CallError> {
-        let outcome = self.driver.drive(|sending, now| {
+        let outcome = self.driver.drive_briefly(|sending, now| {
             let sender = sender_now(sending, &self.term, &self.intake)?;
             let outcome = match (&mut self.verifier, &mut self.lookup) {
                 (Some(verifier), _) => Poll::Ready(Ok(sender.handle_verified_submit(verifier, first_seq, payloads))),
