@@ -19,6 +19,24 @@ fn bad_requests_are_refused_whole() -> Outcome {
 }
 
 #[test]
+fn room_that_comes_free_is_kept_for_all_that_was_offered_first() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.twins.guests.extend(["filler", "first", "second"]);
+    let submit =
+        |world: &mut World, (name, seq, count)| reason(sender(world).handle_submit(name, seq, &vec![b"x"; count]));
+    let position = sender_report(world).saved_through + 20;
+    assert_eq!(submit(world, ("filler", 1, 20)), None);
+    world.run_until("their arrival", |world| receiver(world).report().synced_through >= position)?;
+    let (full, second) = (Some(Reason::WindowFull), ("second", 1, 5));
+    let offers = [("filler", 21, 980), ("first", 1, 10), ("first", 11, 10), second];
+    assert_eq!(offers.map(|it| submit(world, it)), [None, full, Some(Reason::OutOfSequence), full]);
+    world.run_until("their receipt", |world| sender_report(world).saved_through >= position)?;
+    assert_eq!([second, offers[1], second, offers[2]].map(|it| submit(world, it)), [full, None, full, None]);
+    Ok(())
+}
+
+#[test]
 fn a_restarted_receiver_holds_readers_until_it_hears_afresh() -> Outcome {
     let world = &mut world()?;
     world.sites[0].host.kill();
