@@ -1,8 +1,11 @@
 //! Gives a stream machine its disk, its mesh endpoint and its clock.
 
+mod lock;
+
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::task::{self, Poll, Waker};
 use std::thread;
 use std::time::Duration;
 
@@ -14,6 +17,7 @@ use scree_net::{Clock, Handle};
 use scree_stream::{Endpoint, Job, Machine, MeshCall, Report, Settings, Store, Worker};
 use tokio::sync::oneshot;
 
+use self::lock::Lock;
 use super::leadership::Leadership;
 use crate::gauge::Gauge;
 
@@ -26,6 +30,11 @@ pub trait Driven: Send + 'static {
 
     /// Passes on to clients and to the other members what has changed.
     fn publish(&mut self, now: Instant);
+
+    /// Of the calls that it has published something for. They are woken outside the lock.
+    fn take_wakers(&mut self) -> Vec<Waker> {
+        Vec::new()
+    }
 }
 
 /// The sender or the receiver.
@@ -66,7 +75,7 @@ pub trait Role: Driven {
 }
 
 pub struct Driver<R> {
-    state: Mutex<State<R>>,
+    state: Lock<State<R>>,
     /// Each worker has at most one job out, which bounds these queues.
     workers: [(Worker, mpsc::Sender<Job>); 2],
     /// What the far end has under way bounds this queue. An empty list only has the timer set again.
@@ -100,7 +109,7 @@ impl<R: Driven> Driver<R> {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
         let (news, arrivals) = mpsc::channel();
         let workers = [(Worker::Commit, commit), (Worker::Background, background)];
-        let state = Mutex::new(State { role, timer_due: None, jobs_since: [None; 2], echo: None });
+        let state = Lock::new(State { role, timer_due: None, jobs_since: [None; 2], echo: None });
         let (packet_gap_us, reads_since) = Default::default();
         let driver = Arc::new(Driver { state, workers, news, mesh_endpoint, port, packet_gap_us, clock, reads_since });
         let (fed, store) = (driver.clone(), store.clone());
@@ -118,19 +127,18 @@ impl<R: Driven> Driver<R> {
 
     /// Feeds the machine, then carries out whatever it asks for.
     pub fn drive<T>(&self, feed: impl FnOnce(&mut R, Instant) -> T) -> T {
-        let mut state = self.lock();
-        let now = self.clock.now();
-        let result = feed(&mut state.role, now);
-        self.start_jobs(&mut state, now);
-        self.call_mesh(state.role.machine());
-        state.role.publish(now);
-        if let Some(deadline) = state.role.machine().poll_timeout()
-            && state.timer_due.is_none_or(|due| deadline < due)
-        {
-            state.timer_due = Some(deadline);
-            self.handle_events(Vec::new());
-        }
-        result
+        wake(self.state.hold_for_long(|state| self.run(state, feed)))
+    }
+
+    /// The same for one request, which follows [`Driver::poll_lull`].
+    pub fn drive_briefly<T>(&self, feed: impl FnOnce(&mut R, Instant) -> T) -> T {
+        let outcome = self.run(&mut self.lock(), feed);
+        wake(outcome)
+    }
+
+    /// It is ready while a request is unlikely to wait long for the lock.
+    pub fn poll_lull(&self, context: &task::Context) -> Poll<()> {
+        self.state.poll_lull(context)
     }
 
     /// Returns at once, so that the mesh thread neither waits for the lock nor checks receipts and digests.
@@ -178,6 +186,21 @@ impl<R: Driven> Driver<R> {
         self.lock().echo = Some(echo);
         self.handle_events(Vec::new());
         heard.await.ok();
+    }
+
+    fn run<T>(&self, state: &mut State<R>, feed: impl FnOnce(&mut R, Instant) -> T) -> (T, Vec<Waker>) {
+        let now = self.clock.now();
+        let result = feed(&mut state.role, now);
+        self.start_jobs(state, now);
+        self.call_mesh(state.role.machine());
+        state.role.publish(now);
+        if let Some(deadline) = state.role.machine().poll_timeout()
+            && state.timer_due.is_none_or(|due| deadline < due)
+        {
+            state.timer_due = Some(deadline);
+            self.handle_events(Vec::new());
+        }
+        (result, state.role.take_wakers())
     }
 
     fn start_jobs(&self, state: &mut State<R>, now: Instant) {
@@ -233,8 +256,13 @@ impl<R: Driven> Driver<R> {
     }
 
     fn lock(&self) -> MutexGuard<'_, State<R>> {
-        self.state.lock().expect("a panic in the machine is not survived")
+        self.state.hold_briefly()
     }
+}
+
+fn wake<T>((result, wakers): (T, Vec<Waker>)) -> T {
+    wakers.into_iter().for_each(Waker::wake);
+    result
 }
 
 #[cfg(test)]

@@ -1,7 +1,9 @@
 //! Runs the API or the admin address behind its listener.
 
 mod admission;
+mod arrivals;
 mod budget;
+mod bypass;
 mod call;
 mod connection;
 mod pace;
@@ -17,14 +19,15 @@ use tokio::net::TcpListener;
 use tonic::service::Routes;
 
 pub use self::budget::{Allowance, Budget};
+pub use self::bypass::Bypass;
 use self::pace::Paces;
-pub use self::requests::Bypass;
+pub use self::requests::Requests;
 use crate::access::{Access, GuardedListener, Guests, Threads};
 
 /// After a failover all producers call at once. The kernel cuts this to its own limit.
 const BACKLOG: i32 = 1 << 15;
 
-/// Serves on threads of its own.
+/// Serves on threads of its own. What `serve` itself spawns runs beside the listener.
 pub fn start<F: Future<Output: Send> + Send + 'static>(
     address: SocketAddr,
     (callers, threads): (&str, usize),
