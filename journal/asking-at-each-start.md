@@ -18,7 +18,7 @@ The claim is not signed, so **one corrupt neighbour can add 20 s to each start o
 A refused connection counts as silence, since a site's machines start in any order. It is tried again every 100 ms.
 The first calls are not paced, or 3 s would reach only 76 neighbours. Time is counted in steps that the process has really made, so a pause does not use it up.
 
-Each neighbour's time runs from its first call, so [liars gain nothing by taking turns](bugs/neighbours-hold-a-start-in-turns.md). A restart that is [as good as a pause](restart-as-a-pause.md) waits 0.3 s for silent ones.
+Each neighbour's time runs from its first call, so [liars gain nothing by taking turns](bugs/neighbours-hold-a-start-in-turns.md). [A shorter wait after a quick restart](restart-as-a-pause.md) was built, and let a retired key in.
 
 ## Where to wait
 

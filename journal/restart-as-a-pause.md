@@ -1,7 +1,7 @@
 # A restart that is as good as a pause
 
-**In short.** Under attack every start waited 3 s for corrupt neighbours, which never answer. A start now waits 0.3 s if the machine's memory shows that it has lost nothing, and ran
-under 10 s ago. The longest gap at a restart on a kept disk fell from 4.3-4.5 s to 0.7-1.0. After a reboot it is as before, and on an old backup it is still up to 2 s.
+**It was built, met its target, and was taken out again, since it let a retired key in.** Under attack every start waits 3 s for corrupt neighbours, which never answer. With [the patch](patches/quick-restart.patch) a start waits 0.3 s
+if the machine's memory shows that it has lost nothing, and ran under 10 s ago. The longest gap at a restart on a kept disk then fell from 4.3-4.5 s to 0.7-1.0. Below, *now* is with that patch.
 
 ## Where the gap went
 
@@ -27,7 +27,7 @@ after 1 s in the first lets the key in in the second. Only something on the mach
 | Do not wait for neighbours that were silent before the crash | The snapshot has that list too, and an honest link may have been down then |
 | A note on the disk with the time of day | A machine without a clock of its own takes its time from that same snapshot |
 | The same with the boot's id and the time since the boot | A rollback within 10 s of the snapshot would pass, although the endpoint had confirmed the withdrawal between the two |
-| **A note in `/dev/shm`** | Chosen. It also shows a rollback, which [closes a part of an open hole](bugs/restored-endpoint-trusts-a-retired-key.md#third-fix-the-machine-remembers) |
+| **A note in `/dev/shm`** | Built. It also shows a rollback, which would close a part of [an open hole](bugs/restored-endpoint-trusts-a-retired-key.md) |
 
 ## The rule
 
@@ -57,7 +57,21 @@ The longest gap in seconds, on 32 quiet cores, old and new in turn, without link
 
 The host took time from both runs of seed 93200.
 
+## Why it was taken out
+
+An independent test on real processes found three faults. It showed the first two twice each, and neither with the earlier program.
+
+- **A retired key got in.** The receiver was stopped for 5 s, and the sender's key was retired by hand at an honest relay, which then answered 1.5 s late. The key's messages were output, and still were 9 s after that answer,
+  since a withdrawal by hand holds only an end that is still asking. So "until one answers" was wrong.
+- An end that was killed between its note and the storing of a change took itself for a copy, and waited for good for one dead relay.
+- A relay's systemd unit could rewrite the note of an endpoint on the same host.
+
+The last two could be mended. The first cannot: by the argument above, any wait under 3 s admits a key that the 3 s keep out. That a paused endpoint would have admitted it too is true, but an operator who stops an end,
+retires a key and starts it again has been promised the 3 s.
+
 ## What stands in the way
+
+- **The 3 s are 3.0 of the gap's 4.3 to 4.5.** So 1.5 s and the promise exclude each other while any neighbour is silent. It is the owner's choice: a group's failover does not wait, and takes half a second.
 
 - **An old data folder** misses 1.5 s even with no wait. A receiver has to fetch 80 MB before it may serve. A sender hears the receiver after 0.1 to 0.2 s, and needs about 1 s more, which I did not trace.
   Asking while the log opens would gain at most 0.3 s, and was not built.

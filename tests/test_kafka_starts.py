@@ -430,60 +430,6 @@ def test_and_one_that_nothing_holds_up(site: Site) -> None:
     assert [member.committed("scada"), member.offset_at(LATEST)] == [(0, -1), (0, 5)]
 
 
-def join_and_fall_behind(site: Site) -> Bare:
-    member = join(site)
-    assert member.committed("scada") == (0, -1)
-    fill(site, 5)
-    return member
-
-
-@pytest.mark.parametrize(("end", "start"), [(EARLIEST, 0), (LATEST, 5)])
-def test_once_it_has_asked_for_an_end_a_neighbour_with_its_id_is_told_the_present_one(site, end, start):
-    join_and_fall_behind(site)
-    own = site.bare("receiver")
-    assert own.offset_at(end) == (0, start)
-    time.sleep(1)
-    assert [site.bare("receiver").offset_at(LATEST), own.offset_at(LATEST)] == [(0, 10), (0, 5)]
-
-
-@pytest.mark.parametrize("mishap", ["its connection breaks", "it is told of no offset again"])
-def test_but_not_the_group_itself_if_it_asks_anew(site, mishap):
-    member, first = join_and_fall_behind(site), site.bare("receiver")
-    assert first.offset_at(LATEST) == (0, 5)
-    if mishap == "its connection breaks":
-        first.connection.shutdown(socket.SHUT_WR)
-        assert first.answers.read() == b""
-    time.sleep(1)
-    if mishap == "it is told of no offset again":
-        assert member.committed("scada") == (0, -1)
-    assert site.bare("receiver").offset_at(LATEST) == (0, 5)
-
-
-def test_a_paused_new_group_of_librdkafka_gives_another_no_old_end(site):
-    def pause(consumer, partitions):
-        consumer.assign(partitions)
-        consumer.pause(partitions)
-
-    states = []
-    settings = {"auto.offset.reset": "latest", "statistics.interval.ms": 50, "stats_cb": states.append}
-    with site.consumer("new", settings) as first:
-        first.subscribe([TOPIC], on_assign=pause)
-        eventually(lambda: first.poll(0.1) or any('"fetch_state":"active"' in it for it in states))
-        first.poll(1)
-        fill(site, 10)
-        with site.consumer("other") as second:
-            assert second.get_watermark_offsets(TopicPartition(TOPIC, 0), PATIENCE_S)[1] == 15
-        first.resume([TopicPartition(TOPIC, 0)])
-        assert eventually(lambda: first.poll(0.1)).offset() == 5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/new-kafka-group-gives-others-an-old-end.md")
-def test_nor_is_a_neighbour_that_asks_before_the_member_told_the_groups_end(site: Site) -> None:
-    """Its question has just the bytes of the member's own."""
-    join_and_fall_behind(site)
-    assert site.bare("receiver").offset_at(LATEST) == (0, 10)
-
-
 def test_throwaway_groups_make_way_and_are_refused_if_they_return(site):
     def visit(names):
         member = site.bare("receiver")

@@ -34,13 +34,8 @@ and in the gossip's simulation `a_restored_endpoint_waits_for_the_last_neighbour
 
 **Cost.** The first start on copied folders takes 3 s more, and one command if a neighbour is down. An absent endpoint's address gets one call a second from each neighbour.
 
-**What remains.** A snapshot of the disk keeps the times of birth: `nor_if_it_boots_from_a_snapshot_and_that_neighbour_is_silent_for_longer` is expected to fail. And if all old neighbours lie, a new one's call is late
+**What remains.** A snapshot of the disk keeps the times of birth: `nor_if_it_comes_from_a_snapshot_meanwhile` is expected to fail. And if all old neighbours lie, a new one's call is late
 if it hangs in a firewall that drops it, or if the outage was shorter than that relay's round of turns, 2 s for each of its links.
 
 **A backup that was put back in place** passed for the original, as an independent test of that fix found. `rsync --delete` left the empty file alone, while the log beside it went back. The file is now made anew at each change,
 so an earlier backup has to make its own again (`nor_if_its_backup_is_put_back_in_place`). A backup from 0.6.0 has no such file, and still passes. To take it for a copy would make the first start of each upgrade wait for every neighbour.
-
-## Third fix: the machine remembers
-
-An endpoint now [leaves its serial in `/dev/shm`](../restart-as-a-pause.md). A start under a lower one counts as a copy, so a volume that is rolled back past a change is noticed, unless the machine was rebooted.
-`nor_if_it_comes_from_a_snapshot_meanwhile` was expected to fail, and now passes. A snapshot of a whole virtual machine's disk needs a reboot, so the usual case stays open.

@@ -159,7 +159,7 @@ impl<R: Role> Parts<R> {
                 Ok(Gossip::Trust(its)) => {
                     self.peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
                 }
-                Ok(Gossip::Informed(its)) => self.follow_informed(from, its),
+                Ok(Gossip::Informed(its)) => self.follow_informed(its),
                 Ok(Gossip::Admitted) => self.peers.vetting().is_group_admitted = true,
                 Ok(Gossip::Claim) => self.yield_to(from),
                 Ok(Gossip::Kafka(message)) => self.front_end.iter().for_each(|it| it.handle_gossip(&message)),
@@ -203,13 +203,16 @@ impl<R: Role> Parts<R> {
         }
     }
 
-    fn follow_informed(&self, from: PublicKey, its: Trust) {
+    fn follow_informed(&self, its: Trust) {
         if self.peers.vetting().is_group_informed {
             return;
         }
-        let (peers, count) = (self.peers.clone(), self.peers.keys().len());
+        let peers = self.peers.clone();
         self.mesh_endpoint.release(move |mesh_endpoint| {
-            !Trust::of(mesh_endpoint.charter()).is_behind(&its) && peers.vetting().handle_informed(from, count)
+            let is_informed = !Trust::of(mesh_endpoint.charter()).is_behind(&its);
+            let mut vetting = peers.vetting();
+            vetting.is_group_informed |= is_informed;
+            is_informed && !vetting.is_restored
         });
     }
 

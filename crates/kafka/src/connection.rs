@@ -18,8 +18,6 @@ pub struct Connection {
     pub opened_at: std::time::Instant,
     /// The consumer group for which it has spoken as a member.
     pub member_of: OnceLock<String>,
-    /// Others may hold it weakly, to know this connection again and to see that it has ended.
-    pub token: Arc<()>,
     pub overdue: Mutex<Option<Overdue>>,
 }
 

@@ -71,12 +71,12 @@ impl Connection {
         search: &mut Option<Search>,
         deadline: Instant,
     ) -> Result<(i64, i64), Refusal> {
-        let (_question, end_at_arrival) = (self.note_question(client), self.claim_end_at_arrival(client));
+        let _question = self.note_question(client);
         let offset = match (end, self.front_end.host.extent().filter(|extent| extent.end.is_some())) {
             // That needs no sender, so what has arrived can be read while the mesh is down.
             (End::Earliest, Some(extent)) => extent.start,
             (End::Earliest, None) => self.find(EARLIEST, search, deadline).await?.0 as u64,
-            (End::Latest, _) if let Some(end) = end_at_arrival => end,
+            (End::Latest, _) if let Some(end) = self.end_at_arrival(client) => end,
             (End::Latest, _) => self.find(LATEST, search, deadline).await?.0 as u64,
         };
         self.note_told(client, end, offset).await?;

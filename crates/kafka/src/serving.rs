@@ -42,8 +42,8 @@ impl FrontEnd {
     /// Ends when the client leaves, or sends what cannot be answered.
     pub async fn serve(self: Arc<Self>, socket: impl AsyncRead + AsyncWrite, caller: Arc<dyn Caller>) {
         let api = scree_api::Channel::from(dial(caller.clone())).for_stream(&self.settings.stream);
-        let (opened_at, (member_of, token, overdue)) = (Instant::now(), Default::default());
-        let connection = Connection { front_end: self, api, caller, opened_at, member_of, token, overdue };
+        let (opened_at, (member_of, overdue)) = (Instant::now(), Default::default());
+        let connection = Connection { front_end: self, api, caller, opened_at, member_of, overdue };
         if let Err(error) = connection.run(socket).await
             && !error.is::<io::Error>()
         {

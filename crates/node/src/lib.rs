@@ -25,7 +25,6 @@ pub mod labels;
 pub mod layout;
 pub mod margin;
 pub mod membership;
-pub mod memo;
 pub mod next_key;
 pub mod original;
 pub mod output;

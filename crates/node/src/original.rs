@@ -2,8 +2,7 @@
 //!
 //! Each folder has an empty file that is named after its own time of birth, which no copy keeps. Each change brings a
 //! new one, so an earlier backup has to make its own anew, even if it is put back in place. A snapshot of a whole disk
-//! does keep that time, and some file systems have none. Such an endpoint passes for the original, unless its
-//! [`Memo`] knows better.
+//! does keep that time, and some file systems have none. Such an endpoint passes for the original.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -11,17 +10,15 @@ use std::time::UNIX_EPOCH;
 
 use scree_base::{Charter, Verified};
 
-use crate::memo::Memo;
 use crate::{Config, folder, output, published};
 
 const PREFIX: &str = "original-";
 const DRAFT: &str = "original.new";
 
-/// Whether the endpoint has run, and never on any of these folders, or since under a later charter.
+/// Whether the endpoint has run, and never on any of these folders.
 pub fn is_copy(config: &Config, charter: &Verified<Charter>) -> bool {
     let notes = Vec::from_iter(folders(config, charter).iter().flat_map(|folder| notes_in(folder)));
     !notes.is_empty() && notes.iter().all(|note| is_copied(note))
-        || Memo::of(config, charter).read().serial > charter.edition.serial
 }
 
 /// For an endpoint that knows its membership to be current. It does so wherever it can.

@@ -19,7 +19,6 @@ use crate::courier::Courier;
 use crate::errand::Errands;
 use crate::expiry::{DAY_S, Expiry};
 use crate::key_file::NodeKey;
-use crate::memo::{self, Entry, Memo};
 use crate::reload_answer::Asker;
 use crate::{
     Config, Standing, charter_file, input, issue_notes, key_file, key_notes, next_key, original, process, published,
@@ -89,11 +88,6 @@ impl Unstarted {
         let mut gossip = Gossip::new(Instant::START, &standing.charter, Vec::new(), standing.log.clone());
         let began_as_copy = original::is_copy(config, &standing.charter);
         gossip.set_restored(began_as_copy);
-        let memo = Memo::of(config, &standing.charter);
-        let remembered = memo.read();
-        if !began_as_copy && remembered.is_resumed_by(&standing.charter) {
-            gossip.set_resumed();
-        }
         process::hangups().into_iter().try_for_each(|hangups| courier.wake_on(hangups))?;
         // A relay shuts nobody out, and on crowded cores its work can take long.
         let is_relay = config.node.is_relay();
@@ -104,9 +98,6 @@ impl Unstarted {
             at_copies: errands("the anchor, `published` or the data folder"),
             has_lasting_roster: has_lasting_roster(config, &standing),
             began_as_copy,
-            has_informed: false,
-            memo,
-            remembered,
             is_stored: false,
             has_copy: true,
             is_applied: standing.charter == identity.charter
@@ -229,10 +220,6 @@ pub(crate) struct Reloader {
     apply: Apply,
     on_informed: Option<(IsVouchedFor, Box<dyn FnOnce() + Send>)>,
     began_as_copy: bool,
-    has_informed: bool,
-    memo: Memo,
-    /// What that says.
-    remembered: Entry,
     /// In all places, and in any.
     is_stored: bool,
     has_copy: bool,
@@ -282,8 +269,7 @@ impl Reloader {
                 self.is_stored = self.is_stored && self.with_copies(is_there).unwrap_or(false);
                 self.settle();
             }
-            self.tell_if_informed(now);
-            self.remember();
+            self.tell_if_informed();
             courier.transmit(now, &mut self.gossip, &self.addresses);
             let timers = [self.gossip.poll_timeout(), self.needs_retries().then_some(retry_at)];
             courier.wait(timers.into_iter().flatten().fold(warn_at, Instant::min) - clock.now());
@@ -296,7 +282,7 @@ impl Reloader {
         !is_settled || !self.config.node.is_relay()
     }
 
-    fn tell_if_informed(&mut self, now: Instant) {
+    fn tell_if_informed(&mut self) {
         if self.on_informed.as_ref().is_some_and(|(is_vouched_for, _)| is_vouched_for()) {
             self.gossip.set_restored(false);
         }
@@ -308,35 +294,14 @@ impl Reloader {
         let awaited = self.gossip.awaited_neighbours();
         if !awaited.is_empty() {
             let (count, first) = (awaited.len(), awaited.iter().take(NAMES_LOGGED_MAX).join(" "));
-            let waited_ms = now.since_start().as_millis() as u64;
-            tracing::info!(
-                count,
-                first,
-                waited_ms,
-                "goes on without the membership log of some neighbours, and keeps asking"
-            );
+            tracing::info!(count, first, "goes on without the membership log of some neighbours, and keeps asking");
         }
         self.with_copies(|config, standing| {
             original::note(config, &standing.charter);
             Ok(())
         })
         .ok();
-        self.has_informed = true;
-        self.remember();
         then();
-    }
-
-    /// It has to precede whatever confirms a change, or may hang over one.
-    fn remember(&mut self) {
-        let lacks_change =
-            self.gossip.log().serial() > self.standing.log.serial() || self.gossip.withdrawal().is_some();
-        let entry = Entry {
-            serial: if self.has_informed { self.serial() } else { self.serial().max(self.remembered.serial) },
-            current_at_s: (self.has_informed && !lacks_change).then(memo::uptime_s),
-        };
-        if std::mem::replace(&mut self.remembered, entry) != entry {
-            self.memo.write(entry);
-        }
     }
 
     /// Takes the operator's word that the endpoint has the newest change.
@@ -392,7 +357,6 @@ impl Reloader {
         let heard = (self.gossip.log().serial() > self.standing.log.serial()).then(|| self.gossip.log().clone());
         let taken = heard.map_or(Ok(()), |log| self.standing.with_log(log).map(|next| self.adopt(next)));
         self.complain(REFUSES_LOG, taken);
-        self.remember();
         if !self.is_stored {
             self.store();
         }
@@ -516,7 +480,6 @@ impl Reloader {
         let installed = self.with_keys(|config, _| config.installed_charter());
         let next = installed.and_then(|installed| self.standing.with_installed(installed));
         self.adopt(next.context("kept its charter")?);
-        self.remember();
         self.store();
         let (config, standing, key) = (self.config.clone(), self.standing.clone(), self.read_key()?);
         self.key = self.at_copies.run(move || config.identity_under(&standing, key))?.key;

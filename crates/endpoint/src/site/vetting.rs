@@ -4,8 +4,6 @@
 //! that could elect it has a member that knows better.
 //!
 //! Nor does it wait for its neighbours' word if its group has had theirs, since it may be elected at any moment.
-//!
-//! One that runs on copies may have peers that were retired since. So it takes no part before it has that word.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,10 +26,9 @@ pub struct Vetting {
     ahead: BTreeMap<[u8; 32], u64>,
     /// It has had its neighbours' word, or has waited long enough.
     pub is_informed: bool,
-    /// It runs on copies of its folders. The group's word then only ends its wait for silent neighbours.
+    /// It runs on copies of its folders. The member that vouches may then be one that was retired since, so that word
+    /// only ends its wait for silent neighbours.
     pub is_restored: bool,
-    /// Those that have given it that word.
-    informants: BTreeSet<[u8; 32]>,
     /// A leader has had that word, which has then admitted the other end.
     pub is_group_informed: bool,
     /// The other end has admitted a leader of this group, by the word of a process that still runs or that has told one.
@@ -53,7 +50,7 @@ impl Trust {
 
 impl Vetting {
     pub fn handle_trust(&mut self, peer: PublicKey, its: &Trust, own: &Trust) {
-        if self.heeded.contains(&peer.0) || !own.is_behind(its) {
+        if self.heeds(&peer) || !own.is_behind(its) {
             self.heeded.insert(peer.0);
             self.ahead.remove(&peer.0);
         } else {
@@ -66,17 +63,9 @@ impl Vetting {
         self.is_group_informed |= self.is_informed;
     }
 
-    /// One of so many `peers` says that the group is informed. Returns whether the member may go on at once.
-    pub fn handle_informed(&mut self, peer: PublicKey, peers: usize) -> bool {
-        self.informants.insert(peer.0);
-        // More than can have been stolen from a group that went on.
-        self.is_group_informed |= !self.is_restored || self.informants.len() > peers / 2;
-        !self.is_restored
-    }
-
     /// Whether that peer's frames may reach the member.
     pub fn heeds(&self, peer: &PublicKey) -> bool {
-        self.heeded.contains(&peer.0) && (self.is_informed || !self.is_restored)
+        self.heeded.contains(&peer.0)
     }
 
     /// The charter that the member waits for, if it has only `serial`.

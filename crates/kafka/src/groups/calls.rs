@@ -171,9 +171,9 @@ impl Connection {
     }
 
     /// The latest offset for a member of a new group that has yet to begin.
-    pub fn claim_end_at_arrival(&self, id: &str) -> Option<u64> {
+    pub fn end_at_arrival(&self, id: &str) -> Option<u64> {
         let client = Client { id, may_confirm: &|group| self.caller.may_confirm(group) };
-        self.front_end.coordinator()?.with_arrivals(|it| it.handle_question(Instant::now(), client, &self.token))
+        self.front_end.coordinator()?.with_arrivals(|it| it.end_for(client))
     }
 
     /// Precedes the answer that `offset` is that end of the stream.
@@ -248,7 +248,6 @@ impl Connection {
         let may_choose = |state: &mut State| state.table.starts.open_offer(name).is_some();
         if commit.is_none() && coordinator.watch(may_choose).ok_or(ResponseError::NotCoordinator)? {
             coordinator.change(watch).await?;
-            coordinator.with_arrivals(|it| it.handle_no_offset(name, client));
         }
         Ok(commit)
     }

@@ -25,7 +25,6 @@ pub(super) struct Inquiry {
     /// The endpoint is known to have been restored. It then takes no silence for consent, and also leaves time for the
     /// call of a neighbour that it has gained since.
     pub is_strict: bool,
-    pub silence_wait: Duration,
     age: Duration,
     /// The age at the last block, and for each neighbour at its last step without a call. Its time runs from the later
     /// of the two, whatever it says meanwhile, so liars gain nothing by taking turns.
@@ -36,7 +35,7 @@ pub(super) struct Inquiry {
 impl Inquiry {
     pub fn new(now: Instant) -> Inquiry {
         let (step_at, (is_strict, age, block_age, uncalled_ages)) = (now + INQUIRY_STEP, Default::default());
-        Inquiry { step_at, is_strict, silence_wait: SILENCE_WAIT, age, block_age, uncalled_ages }
+        Inquiry { step_at, is_strict, age, block_age, uncalled_ages }
     }
 
     pub fn step(&mut self, now: Instant, awaited: &[(NodeId, Awaited)]) {
@@ -47,7 +46,7 @@ impl Inquiry {
 
     /// A block that the root has signed proves that the node was behind, and a long log takes its time.
     pub fn handle_block(&mut self) {
-        (self.block_age, self.silence_wait) = (self.age, SILENCE_WAIT);
+        self.block_age = self.age;
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -71,7 +70,7 @@ impl Inquiry {
         let waited = self.age - self.uncalled_ages.get(peer).map_or(self.block_age, |&age| age.max(self.block_age));
         match state {
             Awaited::Uncalled => false,
-            Awaited::Silent => waited >= self.silence_wait,
+            Awaited::Silent => waited >= SILENCE_WAIT,
             Awaited::Ahead => waited >= LOG_WAIT,
         }
     }

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{Authority, Edition, NodeId, Position, SecretKey, Topology, encode};
 use scree_mesh::fleet::tuning::{
-    CALLERS_MAX, FIRST_DIALS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, RESUMED_WAIT, ROTA_GAP, SILENCE_WAIT,
+    CALLERS_MAX, FIRST_DIALS_MAX, FREE_COPIES, LOG_WAIT, REPEAT_BYTES_PER_S, ROTA_GAP, SILENCE_WAIT,
 };
 use scree_mesh::fleet::{Action, Heartbeat, Message, Reply, Report, RollCall, Summary, Withdrawal};
 use world::{Lie, World};
@@ -336,19 +336,6 @@ fn a_crowd_of_silent_neighbours_is_waited_for_together_and_hides_no_honest_one()
         world.restart_on_empty_disk(NodeId::RECEIVER);
         world.run_until(turns * SILENCE_WAIT.as_secs() + 1, is_informed);
         assert!(!world.nodes[NodeId::RECEIVER.index()].awaited_neighbours().contains(&honest));
-    }
-}
-
-#[test]
-fn an_endpoint_that_resumes_waits_only_briefly_for_silent_neighbours_unless_another_has_news() {
-    for has_news in [false, true] {
-        let mut world = restored_receiver_among(Lie::Silence);
-        world.corrupt.extend((!has_news).then_some((R0, Lie::HasNothing)));
-        world.restart_on_empty_disk(NodeId::RECEIVER);
-        world.nodes[NodeId::RECEIVER.index()].set_resumed();
-        let waited = world.run_until(LOG_WAIT.as_secs(), is_informed);
-        assert!(if has_news { waited >= SILENCE_WAIT } else { waited < 2 * RESUMED_WAIT }, "{waited:?}");
-        assert_eq!(world.has_log(NodeId::RECEIVER), has_news);
     }
 }
 

@@ -22,7 +22,6 @@ pub use self::log::{
 };
 pub use self::restart::start_again;
 pub use self::resumption::Lookout;
-pub(crate) use self::resumption::follows_leap;
 
 /// Gets a byte for each SIGHUP from the very start, so that none is lost while a node is still reading its files.
 static HANGUPS: OnceLock<UnixStream> = OnceLock::new();

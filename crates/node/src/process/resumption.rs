@@ -11,11 +11,6 @@ const TRUCE: Duration = Duration::from_secs(600);
 /// Tells the next program in this process why it was started.
 const VARIABLE: &str = "SCREE_AFTER_LEAP";
 
-/// What the machine has in its memory may then be old too.
-pub(crate) fn follows_leap() -> bool {
-    env::var_os(VARIABLE).is_some()
-}
-
 pub struct Lookout {
     heeds_from: Instant,
     /// The running time, and just after that the time of day.
@@ -24,7 +19,7 @@ pub struct Lookout {
 
 impl Lookout {
     pub fn start() -> Lookout {
-        let truce = if follows_leap() { TRUCE } else { Duration::ZERO };
+        let truce = if env::var_os(VARIABLE).is_some() { TRUCE } else { Duration::ZERO };
         Lookout { heeds_from: Instant::now() + truce, last: (Instant::now(), SystemTime::now()) }
     }
 

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use scree_base::SecretKey;
 use scree_node::key_file::{self, NodeKey};
-use scree_node::memo::Memo;
 use scree_node::output::{self, Draft};
 use scree_node::{Config, Standing, key_notes, next_key, original, published};
 
@@ -92,7 +91,6 @@ impl Install {
             // A read-only folder does without.
             published::begin(&config, &standing.charter).ok();
             original::vouch(&config, &standing.charter);
-            Memo::of(&config, &standing.charter).erase();
         }
         let (serial, key) = (identity.charter.edition.serial, identity.key.public().signing);
         outln!("{} has charter {serial} and key {key}, for its next SIGHUP or start", config.node)?;

@@ -3,6 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, thread};
 
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -12,12 +13,11 @@ use scree_mesh::fleet::tuning::SILENCE_WAIT;
 use scree_mesh::fleet::{Message, Summary};
 use scree_node::charter_file;
 use scree_node::membership::{OfflineCa, Roster};
-use scree_node::memo::Memo;
 
 use crate::access::{client, guarded_mesh};
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::membership::{enrolled_mesh, install, keygen, member};
-use crate::mesh::{Mesh, NODES, Process, wait_until};
+use crate::mesh::{Mesh, NODES, PATIENCE, Process, wait_until};
 use crate::publishing::{file_in, publish, publish_to_all, rekey, rotate};
 
 /// For a mesh whose nodes run in the folders that `init` has made.
@@ -356,72 +356,11 @@ fn nor_if_its_backup_is_put_back_in_place() {
     restore_beside_a_thief(Restore::InPlace, await_thief_or_doubt);
 }
 
-#[test]
-fn nor_if_it_comes_from_a_snapshot_meanwhile() {
-    restore_beside_a_thief(Restore::Snapshot, await_thief_or_doubt);
-}
-
-#[test]
-fn nor_if_it_boots_from_a_snapshot_and_that_neighbour_is_only_slow() {
-    restore_beside_a_thief(Restore::BootedSnapshot, |_| thread::sleep(SILENCE_WAIT / 3));
-}
-
 /// See `journal/bugs/restored-endpoint-trusts-a-retired-key.md`.
 #[test]
 #[should_panic(expected = "the retired key has counted")]
-fn nor_if_it_boots_from_a_snapshot_and_that_neighbour_is_silent_for_longer() {
-    restore_beside_a_thief(Restore::BootedSnapshot, await_thief_or_doubt);
-}
-
-/// As a reboot does.
-fn wipe_memory(mesh: &Mesh, node: &str) {
-    let config = mesh.config(node);
-    Memo::of(&config, &config.standing().unwrap().charter).erase();
-}
-
-/// Returns whether it has then waited the whole time for a dead neighbour.
-fn restart_receiver(mesh: &mut Mesh, meanwhile: impl FnOnce(&Mesh)) -> bool {
-    mesh.kill("receiver");
-    meanwhile(mesh);
-    mesh.start("receiver");
-    has_waited_in_full(mesh)
-}
-
-fn has_waited_in_full(mesh: &Mesh) -> bool {
-    wait_until("it goes on", || mesh.log("receiver").contains("waited_ms="));
-    let log = mesh.log("receiver");
-    let waited_ms = log.split_once("waited_ms=").unwrap().1.split_whitespace().next().unwrap();
-    waited_ms.parse::<u128>().unwrap() >= SILENCE_WAIT.as_millis()
-}
-
-#[test]
-fn a_restart_skips_the_wait_for_a_dead_neighbour_only_if_it_is_as_good_as_a_pause() {
-    let mut mesh = enrolled_mesh("tcp");
-    mesh.succeed("send", "first\n");
-    mesh.kill("r3");
-    // A busy machine may be too slow for that.
-    wait_until("one has skipped it", || !restart_receiver(&mut mesh, |_| {}));
-    mesh.succeed("send", "second\n");
-    assert!(restart_receiver(&mut mesh, |mesh| wipe_memory(mesh, "receiver")));
-    assert!(restart_receiver(&mut mesh, |_| thread::sleep(std::time::Duration::from_secs(11))));
-
-    // As it starts itself again after a snapshot of the machine's memory.
-    mesh.kill("receiver");
-    let mut command = mesh.command("receiver --config receiver/config.toml --links tcp");
-    command.env("SCREE_AFTER_LEAP", "1").stderr(fs::File::create(mesh.path("receiver.log")).unwrap());
-    let resumed = Process(command.spawn().unwrap());
-    assert!(has_waited_in_full(&mesh));
-    drop(resumed);
-    mesh.start("receiver");
-
-    rekey(&mesh, &["sender"]);
-    mesh.run(&publish(&mesh, "sender", "--force --wait 0"), "");
-    wait_until("it has that", || mesh.status("receiver")["charter_serial"] == 2);
-    member(&mesh, "retire sender");
-    mesh.succeed(&install("r1"), "");
-    mesh.hang_up("r1", "reloaded");
-    wait_until("it knows that it is behind", || mesh.log("receiver").contains("lacks a later charter"));
-    assert!(restart_receiver(&mut mesh, |_| {}));
+fn nor_if_it_comes_from_a_snapshot_meanwhile() {
+    restore_beside_a_thief(Restore::Snapshot, await_thief_or_doubt);
 }
 
 fn await_thief_or_doubt(mesh: &Mesh) {
@@ -518,34 +457,19 @@ fn a_restored_group_gives_nothing_new_to_its_own_member_that_was_retired_by_hand
     assert_eq!(mesh.status(stolen)["synced_through"], 1);
 }
 
+/// See `journal/bugs/restored-group-shares-its-log-with-a-retired-member.md`.
 #[test]
+#[should_panic(expected = "the stolen member has a stored message")]
 fn nor_anything_that_it_has_stored() {
     let (mut mesh, [.., stolen]) = (groups_with_an_office(), RECEIVERS);
     wait_until("it has the first", || mesh.status(stolen)["synced_through"] == 1);
     mesh.kill(stolen);
     mesh.succeed("send", "second\n");
     restore_beside_a_stolen_member(&mut mesh, |mesh| mesh.start(stolen));
-    thread::sleep(SILENCE_WAIT * 3);
-    assert_ne!(mesh.status(stolen)["synced_through"], 2);
-}
-
-#[test]
-fn nor_does_it_give_up_on_silent_neighbours_at_that_members_word() {
-    let (mut mesh, [restored @ .., _]) = (groups_with_an_office(), RECEIVERS);
-    restore_beside_a_stolen_member(&mut mesh, |mesh| ["r1", "r3"].iter().for_each(|it| mesh.signal(it, Signal::STOP)));
-    let is_waiting = |member: &&str| mesh.status(member)["findings"][0]["reason"] == "membership_unconfirmed";
-    wait_until("they say that they wait", || restored.iter().all(is_waiting));
-    thread::sleep(SILENCE_WAIT);
-    assert!(restored.iter().all(|it| is_waiting(it) && mesh.status(it)["group"]["leader"].is_null()));
-}
-
-#[test]
-fn a_restored_member_gives_up_on_a_dead_neighbour_at_the_word_of_both_others() {
-    let mut mesh = groups_with_an_office();
-    let [.., follower] = mesh.await_whole(RECEIVERS);
-    ["r1", follower].into_iter().for_each(|node| mesh.kill(node));
-    start_from_a_copy(&mut mesh, follower);
-    mesh.await_whole(RECEIVERS);
+    for _ in 0..PATIENCE.as_secs() {
+        assert_ne!(mesh.status(stolen)["synced_through"], 2, "the stolen member has a stored message");
+        thread::sleep(Duration::from_secs(1));
+    }
 }
 
 fn groups_with_an_office() -> Mesh {
@@ -586,8 +510,6 @@ enum Restore {
     InPlace,
     /// Its files are the very ones that it has had.
     Snapshot,
-    /// And the machine has lost its memory.
-    BootedSnapshot,
 }
 
 /// As `rsync --delete` does.
@@ -617,7 +539,7 @@ fn restore_beside_a_thief(restore: Restore, silence: impl FnOnce(&Mesh)) {
     mesh.succeed("send", "first\n");
     ["sender", "r2", "r3", "receiver"].into_iter().for_each(|node| mesh.kill(node));
     mesh.copy_folder(&mesh.path("receiver"), &mesh.path("backup"));
-    if matches!(restore, Restore::Snapshot | Restore::BootedSnapshot) {
+    if restore == Restore::Snapshot {
         for (from, to) in [("backup", "copy"), ("receiver", "backup"), ("copy", "receiver")] {
             fs::rename(mesh.path(from), mesh.path(to)).unwrap();
         }
@@ -639,10 +561,6 @@ fn restore_beside_a_thief(restore: Restore, silence: impl FnOnce(&Mesh)) {
     match restore {
         Restore::InPlace => put_back_in_place(&mesh.path("backup"), &mesh.path("receiver")),
         _ => put_back_receiver(&mesh),
-    }
-    // The signs on the disk have to do by themselves.
-    if restore != Restore::Snapshot {
-        wipe_memory(&mesh, "receiver");
     }
 
     mesh.signal("r1", Signal::STOP);
