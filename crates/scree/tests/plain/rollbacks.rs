@@ -15,7 +15,8 @@ impl Plant {
     /// With the backup `first`, at position 3.
     fn new() -> Plant {
         let mut mesh = Mesh::init();
-        mesh.configure_stream(|stream| stream.readers = vec!["scada".into()]);
+        // The gateway is away for dozens of restarts, however long those take.
+        mesh.configure_stream(|stream| (stream.readers, stream.reader_lag_seconds) = (vec!["scada".into()], 3600));
         fs::write(mesh.path("gateway"), GATEWAY).and_then(|()| fs::write(mesh.path("store"), "")).unwrap();
         mesh.start_all();
         let mut plant = Plant(mesh);
