@@ -12,6 +12,14 @@ pub struct Blocks {
     firsts: BTreeMap<u64, u64>,
 }
 
+/// A shard that has not arrived.
+pub struct Pending {
+    /// Whether it is of data that has not been given back.
+    pub has_part: bool,
+    /// The serials with which it has left, in order.
+    pub sendings: Vec<u64>,
+}
+
 #[derive(Debug, Default)]
 struct Block {
     shards: Vec<Shard>,
@@ -23,16 +31,18 @@ struct Block {
 #[derive(Debug)]
 struct Shard {
     serial: u64,
+    /// The serial with which it first left. Those that share one count once.
+    original: u64,
     state: State,
     /// Its data, until that is given back.
     part: Pieces,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum State {
+    Missed,
     Awaited,
     Arrived,
-    Missed,
 }
 
 impl Blocks {
@@ -40,7 +50,15 @@ impl Blocks {
     pub fn add(&mut self, first: u64, serial: u64, part: Option<Pieces>) {
         let block = self.blocks.entry(first).or_default();
         block.needed += usize::from(part.is_some());
-        block.shards.push(Shard { serial, state: State::Awaited, part: part.unwrap_or_default() });
+        block.shards.push(Shard { serial, original: serial, state: State::Awaited, part: part.unwrap_or_default() });
+        self.firsts.insert(serial, first);
+    }
+
+    /// A shard that [`Blocks::lack`] has named leaves again.
+    pub fn repeat(&mut self, original: u64, serial: u64) {
+        let first = self.firsts[&original];
+        let shard = Shard { serial, original, state: State::Awaited, part: Vec::new() };
+        self.blocks.entry(first).or_default().shards.push(shard);
         self.firsts.insert(serial, first);
     }
 
@@ -54,10 +72,14 @@ impl Blocks {
         self.find(serial).is_some_and(|block| block.awaited().any(|awaited| awaited == serial))
     }
 
-    /// How many more shards this one's block needs, and the serials of those that are awaited. Nothing until it is sealed.
-    pub fn lack(&self, serial: u64) -> (usize, Vec<u64>) {
+    /// How many more shards this one's block needs, and those that have not arrived. Nothing until it is sealed.
+    pub fn lack(&self, serial: u64) -> (usize, Vec<Pending>) {
         let Some(block) = self.find(serial).filter(|block| block.is_sealed) else { return (0, Vec::new()) };
-        (block.needed.saturating_sub(block.count(State::Arrived)), block.awaited().collect())
+        let pending = block.originals(State::Awaited).chain(block.originals(State::Missed)).map(|shard| Pending {
+            has_part: !shard.part.is_empty(),
+            sendings: block.sendings(shard.serial).map(|it| it.serial).collect(),
+        });
+        (block.needed.saturating_sub(block.originals(State::Arrived).count()), pending.collect())
     }
 
     /// The shard is awaited no longer. Returns what is to be sent again unless it has been acknowledged: the missed data
@@ -73,9 +95,10 @@ impl Blocks {
 
     fn give_back(&mut self, first: u64) -> Pieces {
         let Some(block) = self.blocks.get_mut(&first).filter(|block| block.is_sealed) else { return Vec::new() };
-        let is_over = block.count(State::Awaited) == 0;
-        let is_short = block.shards.len() - block.count(State::Missed) < block.needed;
-        let lost = block.shards.iter_mut().filter(|it| is_over || is_short && it.state == State::Missed);
+        let is_over = block.awaited().next().is_none();
+        let is_short = block.originals(State::Arrived).chain(block.originals(State::Awaited)).count() < block.needed;
+        let missed = Vec::from_iter(block.originals(State::Missed).filter(|_| is_short).map(|it| it.serial));
+        let lost = block.shards.iter_mut().filter(|it| is_over || missed.contains(&it.serial));
         let lost = lost.flat_map(|shard| std::mem::take(&mut shard.part)).collect();
         if is_over {
             block.shards.iter().for_each(|shard| _ = self.firsts.remove(&shard.serial));
@@ -90,8 +113,13 @@ impl Blocks {
 }
 
 impl Block {
-    fn count(&self, state: State) -> usize {
-        self.shards.iter().filter(|it| it.state == state).count()
+    /// Those whose best sending is in this state.
+    fn originals(&self, state: State) -> impl Iterator<Item = &Shard> {
+        self.shards.iter().filter(move |shard| self.sendings(shard.serial).map(|it| it.state).max() == Some(state))
+    }
+
+    fn sendings(&self, original: u64) -> impl Iterator<Item = &Shard> {
+        self.shards.iter().filter(move |it| it.original == original)
     }
 
     fn awaited(&self) -> impl Iterator<Item = u64> {
@@ -136,6 +164,20 @@ mod tests {
     fn a_block_whose_shards_the_far_end_has_not_kept_is_given_back_in_the_end() {
         let fates = [(0, false), (2, true), (1, true)];
         assert_eq!(resent(Code { needed: 2, shards: 3 }, &fates), [0, 0, 200]);
+    }
+
+    #[test]
+    fn a_repeat_stands_in_for_its_shard_and_both_count_as_one() {
+        let play = |fates: &[(u64, bool)]| {
+            let mut blocks = block(Code { needed: 2, shards: 3 });
+            blocks.seal(10);
+            blocks.repeat(10, 15);
+            let resent = fates.iter().map(|&(serial, has_arrived)| total(&blocks.close(serial, has_arrived)));
+            (resent.sum::<usize>(), blocks.lack(10).0)
+        };
+        assert_eq!(play(&[(10, false), (14, false)]), (0, 2));
+        assert_eq!(play(&[(10, false), (14, false), (15, false)]), (100, 2));
+        assert_eq!(play(&[(10, true), (15, true)]), (0, 1));
     }
 
     #[test]

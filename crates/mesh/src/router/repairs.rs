@@ -1,0 +1,123 @@
+//! What is done for a block when one of its shards is in trouble.
+//!
+//! A *repeat* is a data shard that leaves again as it is, on another lane. It stays part of its block, and so costs a small
+//! part of a resend. That makes it worth sending on a mere rumour, long before the block is likely to fall short.
+
+use super::Router;
+use super::blocks::Pending;
+use super::coding::chance_of_fewer;
+use super::data::detour_bytes;
+use super::flights::{Flight, Purpose};
+use super::graph::Edge;
+use super::tuning::*;
+use crate::outbox::Outbox;
+
+/// What a block still needs, and what may yet bring it.
+struct Outlook {
+    lack: usize,
+    pending: Vec<Pending>,
+    /// A shard that is due after this is far slower than the one in trouble, and is not waited for.
+    soon: f64,
+}
+
+/// A shard that is to leave again, and the edges that it is to keep off.
+struct Repeat {
+    original: u64,
+    avoided: Vec<Edge>,
+}
+
+impl Router {
+    /// This shard is late or has stalled.
+    pub(super) fn review_block(&mut self, serial: u64, outbox: &mut Outbox) {
+        match self.choose_repeat(serial) {
+            Some(_) => self.troubled.push(serial),
+            None => self.give_up_if_hopeless(serial, outbox),
+        }
+    }
+
+    /// This shard is said to have stalled or to be lost, by a report that is not believed.
+    pub(super) fn handle_rumour(&mut self, serial: u64) {
+        self.flights.by_serial.entry(serial).and_modify(|flight| flight.is_rumoured = true);
+        self.troubled.extend(self.choose_repeat(serial).map(|_| serial));
+    }
+
+    pub(super) fn send_repeats(&mut self, outbox: &mut Outbox) {
+        for serial in std::mem::take(&mut self.troubled) {
+            while self.choose_repeat(serial).and_then(|repeat| self.send_repeat(repeat, outbox)).is_some() {}
+            self.give_up_if_hopeless(serial, outbox);
+        }
+    }
+
+    /// The data shard of this one's block that is least likely to arrive, if a repeat is worth its bytes.
+    fn choose_repeat(&self, serial: u64) -> Option<Repeat> {
+        self.flights.by_serial.get(&serial).filter(|flight| flight.shard.code.needed > 1)?;
+        let outlook @ Outlook { lack, pending, soon } = &self.outlook(serial)?;
+        let is_doubted = |flight: &Flight| flight.is_stalled || flight.is_rumoured;
+        let is_troubled = |shard: &&Pending| self.hope(shard.sendings[0], *soon).is_none_or(is_doubted);
+        let mut misses = self.misses(outlook, is_doubted);
+        let risk = chance_of_fewer(*lack, misses.iter().copied());
+        let is_fit = |shard: &Pending| shard.has_part && shard.sendings.len() <= REPEATS_MAX && is_troubled(&shard);
+        let fit = pending.iter().zip(&mut misses).filter(|(shard, _)| is_fit(shard));
+        let (shard, miss) = fit.max_by_key(|(_, miss)| miss.to_bits())?;
+        *miss *= self.budget.miss;
+        let gain = risk - chance_of_fewer(*lack, misses.into_iter());
+        (gain > REPEAT_GAINS_MIN[usize::from(self.lacks_room())]).then(|| {
+            let sendings = pending.iter().filter(is_troubled).flat_map(|shard| &shard.sendings);
+            let paths = sendings.filter_map(|serial| self.flights.by_serial.get(serial)).flat_map(|it| &it.path);
+            Repeat { original: shard.sendings[0], avoided: paths.copied().collect() }
+        })
+    }
+
+    fn send_repeat(&mut self, Repeat { original, avoided }: Repeat, outbox: &Outbox) -> Option<()> {
+        let flight = self.flights.by_serial.get(&original)?;
+        let (pieces, shard) = (flight.pieces.clone(), flight.shard);
+        pieces.first().filter(|piece| piece.start >= outbox.cumulative_ack() && piece.end > outbox.through())?;
+        self.lanes.mend(&self.map, &mut self.planner, self.stripes)?;
+        let lane = self.lanes.cheapest(&self.map, &avoided);
+        let route = self.lanes.route(&self.map, &self.planner, lane, detour_bytes(shard, &pieces));
+        let frames = route.path.len();
+        self.blocks.repeat(original, self.next_serial);
+        let bytes = self.send_shards(&[(Purpose::Data, route)], pieces, shard);
+        self.budget.handle_data(bytes, 1, frames);
+        self.line.headroom.spend(self.map.now, 0.0, bytes, self.budget.offer);
+        self.traffic.resends += 1;
+        Some(())
+    }
+
+    /// Then all data that the block lacks is sent again.
+    fn give_up_if_hopeless(&mut self, serial: u64, outbox: &mut Outbox) {
+        let Some(outlook) = self.outlook(serial) else { return };
+        // A resend that will probably not be needed is parity.
+        let borne = if self.lacks_room() { MISS_MAX } else { MISS_AWAITED };
+        if chance_of_fewer(outlook.lack, self.misses(&outlook, |flight| flight.is_stalled).into_iter()) > borne {
+            outlook.pending.into_iter().flat_map(|it| it.sendings).for_each(|shard| self.write_off(shard, outbox));
+        }
+    }
+
+    fn outlook(&self, serial: u64) -> Option<Outlook> {
+        let (flight, (lack, pending)) = (self.flights.by_serial.get(&serial)?, self.blocks.lack(serial));
+        let soon = self.map.now.max(flight.sent_at + flight.expected) + SHARD_WAIT_RTTS * self.map.rtt;
+        (lack > 0).then_some(Outlook { lack, pending, soon })
+    }
+
+    /// For each pending shard, the chance that none of its sendings arrives in time. No resend would be quicker than a repeat.
+    fn misses(&self, Outlook { pending, soon, .. }: &Outlook, is_doubted: impl Fn(&Flight) -> bool) -> Vec<f64> {
+        let miss = |(place, &serial): (usize, &u64)| {
+            let hope = self.hope(serial, if place == 0 { *soon } else { f64::INFINITY });
+            hope.map_or(1.0, |flight| if is_doubted(flight) { MISS_MAX } else { self.chance_of_loss(&flight.path) })
+        };
+        pending.iter().map(|shard| shard.sendings.iter().enumerate().map(miss).product()).collect()
+    }
+
+    /// That packet, if it is counted on and due before then.
+    fn hope(&self, serial: u64, soon: f64) -> Option<&Flight> {
+        self.flights
+            .by_serial
+            .get(&serial)
+            .filter(|it| self.blocks.is_awaited(serial) && it.sent_at + it.expected < soon)
+    }
+
+    fn lacks_room(&self) -> bool {
+        self.line.headroom.is_spent() || self.budget.line_wait() > RTT_FLOOR
+    }
+}
