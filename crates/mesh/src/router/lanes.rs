@@ -104,11 +104,6 @@ impl Lanes {
             .unwrap_or(0)
     }
 
-    /// The cheapest just now, beside packets that take the edges in `others`.
-    pub fn cheapest(&self, map: &Map, others: &[Edge]) -> usize {
-        self.paths().position_min_by_key(|path| path_price(map, others, path).to_bits()).unwrap_or(0)
-    }
-
     /// The first so many take turns.
     pub fn next(&mut self, count: usize) -> usize {
         self.turn = (self.turn + 1) % count.clamp(1, self.lanes.len());

@@ -3,6 +3,8 @@
 //! A *repeat* is a data shard that leaves again as it is, on another lane. It stays part of its block, and so costs a small
 //! part of a resend. That makes it worth sending on a mere rumour, long before the block is likely to fall short.
 
+use itertools::Itertools;
+
 use super::Router;
 use super::blocks::Pending;
 use super::coding::chance_of_fewer;
@@ -73,7 +75,10 @@ impl Router {
         let (pieces, shard) = (flight.pieces.clone(), flight.shard);
         pieces.first().filter(|piece| piece.start >= outbox.cumulative_ack() && piece.end > outbox.through())?;
         self.lanes.mend(&self.map, &mut self.planner, self.stripes)?;
-        let lane = self.lanes.cheapest(&self.map, &avoided);
+        // It is late already, so a sound lane is worth more than a quick one.
+        let met = |path: &[Edge]| path.iter().filter(|edge| avoided.contains(edge)).count() as f64;
+        let risk = |path: &[Edge]| self.path_risk(path) + PRIOR * met(path);
+        let lane = self.lanes.paths().position_min_by_key(|path| risk(path).to_bits())?;
         let route = self.lanes.route(&self.map, &self.planner, lane, detour_bytes(shard, &pieces));
         let frames = route.path.len();
         self.blocks.repeat(original, self.next_serial);
