@@ -39,7 +39,7 @@ impl Router {
 
     /// This shard is said to have stalled or to be lost, by a report that is not believed.
     pub(super) fn handle_rumour(&mut self, serial: u64) {
-        self.flights.by_serial.entry(serial).and_modify(|flight| flight.is_rumoured = true);
+        self.flights.by_serial.get_mut(&serial).into_iter().for_each(|flight| flight.is_rumoured = true);
         self.troubled.extend(self.choose_repeat(serial).map(|_| serial));
     }
 
@@ -124,5 +124,65 @@ impl Router {
 
     fn lacks_room(&self) -> bool {
         self.line.headroom.is_spent() || self.budget.line_wait() > RTT_FLOOR
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use scree_base::{Instant, NodeId, Topology};
+
+    use super::super::{Feedback, Plan, Verdict};
+    use super::*;
+    use crate::wire::{Hop, Mac, Micros};
+
+    /// Eight paths of one relay each, on which a twentieth of the shards has lately been missed.
+    struct Bench {
+        router: Router,
+        outbox: Outbox,
+        now: Instant,
+    }
+
+    impl Bench {
+        fn new() -> Bench {
+            let (ends, relays) = ([NodeId::SENDER, NodeId::RECEIVER], (0..8).map(NodeId::relay));
+            let links = relays.clone().flat_map(|relay| ends.map(|end| (end, relay))).collect();
+            let mut router = Router::new(&Topology { relays: 8, links }, ends, 1);
+            router.advance(Instant::START);
+            relays.for_each(|relay| router.hint(&[relay]));
+            (router.budget.miss, router.planner.is_stale) = (0.05, true);
+            Bench { router, outbox: Outbox::default(), now: Instant::START + Duration::from_millis(50) }
+        }
+
+        /// The data and parity that leave in the next millisecond, after so much has been submitted.
+        fn step(&mut self, bytes: usize) -> Vec<Plan> {
+            (bytes > 0).then(|| self.outbox.push(vec![0; bytes].into(), 0));
+            self.now += Duration::from_millis(1);
+            let plans = self.router.poll_plans(self.now, &mut self.outbox, self.router.next_serial);
+            plans.into_iter().filter(|plan| plan.first.code.needed > 1).collect()
+        }
+    }
+
+    #[test]
+    fn stalled_shards_leave_again_as_they_were_and_on_other_paths_though_their_block_would_probably_do() {
+        let mut bench = Bench::new();
+        bench.step(100_000);
+        (0..40).for_each(|_| _ = bench.step(0));
+        let is_data = |it: &Flight| it.purpose == Purpose::Data && it.shard.code.needed > 1 && !it.shard.is_parity();
+        let shards = bench.router.flights.by_serial.iter().filter(|(_, it)| is_data(it)).take(2);
+        let stalled = shards.map(|(&serial, it)| (serial, it.pieces.clone(), it.path[0])).collect_vec();
+        let first_repeat = bench.router.next_serial;
+        for &(serial, _, edge) in &stalled {
+            let (downstream, time) = (bench.router.map.graph.ends(edge)[1], Micros(1000));
+            let hops = vec![Hop { downstream, waited: time, took: time, is_superseded: true, mac: Mac::default() }];
+            let feedback = Feedback { verdict: Verdict::Stalled { is_stuck: false }, hops };
+            bench.router.handle_feedback(bench.now, serial, feedback, &mut bench.outbox);
+        }
+        let repeats = bench.step(0);
+        assert!(!repeats.is_empty() && bench.outbox.lost_bytes() == 0, "{stalled:?}");
+        assert!(repeats.iter().all(|plan| stalled.iter().any(|(_, pieces, _)| *pieces == plan.pieces)), "{repeats:?}");
+        let repeat = &bench.router.flights.by_serial[&first_repeat];
+        assert!(stalled.iter().all(|(.., edge)| !repeat.path.contains(edge)));
     }
 }
