@@ -137,7 +137,7 @@ mod tests {
     use super::*;
     use crate::wire::{Hop, Mac, Micros};
 
-    /// Eight paths of one relay each, on which a twentieth of the shards has lately been missed.
+    /// A wide line and eight paths of one relay each, on which a twentieth of the shards has lately been missed.
     struct Bench {
         router: Router,
         outbox: Outbox,
@@ -152,6 +152,7 @@ mod tests {
             router.advance(Instant::START);
             relays.for_each(|relay| router.hint(&[relay]));
             (router.budget.miss, router.planner.is_stale) = (0.05, true);
+            router.line.headroom.handle_round(router.map.now, RATE_MAX, 0.0);
             Bench { router, outbox: Outbox::default(), now: Instant::START + Duration::from_millis(50) }
         }
 
@@ -167,7 +168,7 @@ mod tests {
     #[test]
     fn stalled_shards_leave_again_as_they_were_and_on_other_paths_though_their_block_would_probably_do() {
         let mut bench = Bench::new();
-        bench.step(100_000);
+        bench.step(20_000);
         (0..40).for_each(|_| _ = bench.step(0));
         let is_data = |it: &Flight| it.purpose == Purpose::Data && it.shard.code.needed > 1 && !it.shard.is_parity();
         let shards = bench.router.flights.by_serial.iter().filter(|(_, it)| is_data(it)).take(2);
