@@ -56,6 +56,13 @@ The sealer's p99 followed the time that the host took from the machine in those 
 **The sealer is a trade.** It takes 0.13 cores to spare the mesh thread 0.08, and adds about 0.8 ms to the median. Its p99 was the lower in four pairs of nine.
 Each packet needs two more wake-ups, which may cost more where the host is slow to wake a core. It is kept for the slack, from half the rated load on. It stays off on short paths, where it gained no rate.
 
+## The longest turn
+
+After a minute of attack, weighing the charges against droppers took 6 to 10 ms, twice a second, and all data waited. It now goes 512 steps at a time, and takes half the powers.
+From the 40th to the 70th second of a simulated `field` on a crowded machine, turns of over 4 ms fell from two a second to none, and the longest from 9.8 ms to 3.1. The gain in the wait was not measured.
+
+**This alone changes decisions.** With over about 80 charges, the verdicts come up to a dozen turns later.
+
 ## Tried, and not kept
 
 | | outcome |
