@@ -8,7 +8,7 @@
 A profile of 79db3b66 at full size was flat, and its largest entry had 4.6%. The router's prices had 9% together, and 23% in the fifteenth minute. The allocator had 9%, and ciphers, hashes and signatures about 13%.
 
 `perf annotate` put most of a price's time on its first loads. It read six records in turn, each a miss, since a link is priced once in many milliseconds and 600 relays share the caches.
-Other work grew with a packet's next hops, of which data has up to a hundred: the header was copied four times, and the longest way on took a sort for each hop of depth.
+Other work grew with a packet's next hops, of which data has up to a hundred: the header was copied for each frame, and the longest way on took a sort for each hop of depth.
 
 The least that the thread could take is about 0.13 cores, which is what the sealer now takes for the ciphers, hashes, parity and signatures alone.
 
@@ -23,13 +23,13 @@ These are the sender's samples in `scree-sim run FIELD --seconds 8 --age-s 900 -
 | Parity is made from the pieces where they lie | sealing | 287 | 154 |
 | Junctions are found in one pass over all links | each block | 103 | under 25 |
 | What a price or an allowance needs of a link is one line of the cache, and a relay's links are fetched together | allowances | 114 | 51 |
-| The same | searches and detours | 489 | 364 |
+| The same | searches and detours | 489 | 366 |
 | Report keys lie in a table by relay | reports | 120 | 32 |
 | The pacer's window is not worked out while there is no bulk | each turn | 60 | under 25 |
 | Flights lie in a queue, and recent arrivals are remembered, under `nursery` | acknowledgements | 103 | 31 |
 
 A shared header, next hops that are encoded in one piece, reports that are read along their plan, and links' margins that are kept were each too small to tell from the noise.
-**Fetching did nothing for the probes' survey,** which had 345 before and 315 after. It reads the links in order anyway.
+**Fetching did nothing for the probes' survey,** which had 345 before and 331 after. It reads the links in order anyway.
 
 **The decisions are the same.** The simulator's `history` was equal before and after in twelve runs: seven reference workloads, an aged mesh, three further attacks, and `ceiling` on modelled machines.
 
@@ -90,4 +90,4 @@ The survey prices all links anew once an eighth of its targets are used. A rarer
 In another run, from which the host took time, they waited 205 ms for a packet while no thread was full. Which of the router's windows held them was not traced.
 The mesh takes 20 cores for 400,000 a second, 12 of them in relays, so 600,000 would take 30 of the machine's 32. It needs cheaper commits, links on several threads and cheaper hops, all at once.
 
-**The relays' profile is still flat.** The kernel's sleeping, waking and UDP have about 40% of it, and the mesh crate's own code under 5%.
+**The relays' profile is still flat.** The kernel's sleeping, waking and UDP have about 36% of it, and the mesh crate's own code about 7%.
