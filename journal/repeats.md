@@ -55,6 +55,12 @@ The bold ones are kept. There a repeat took the cheapest lane, and the soundest 
 The simulator has about 4 shards in 100 in trouble on `field` and real processes have 8, so it understates both the tail and the gain.
 [The patch](patches/router-options.patch) has all rows as variables, the stamps, and the script that reads them.
 
+## Not in a vast mesh
+
+With repeats, `the_router_gets_crowded_machines_back_from_a_fallback_mode` failed: 69 of 2,200 messages were still unsaved at its end. On crowded machines [sending more has always made it worse](thousand-machines.md), and repeats
+have not been played there. So a vast mesh gets none, and the test passes again, unchanged. **But it holds by its draw.** Of its simulator's seeds 1 to 8 it passes three with repeats (5, 6, 7), and three without (1, 6, 7).
+So this does not show that repeats do harm there. It shows that the way back from a fallback mode on crowded machines is unreliable, as it was before.
+
 ## Wrong guesses
 
 - **That shards had to keep further apart.** The worst blocks lose three shards on one link of the receiver, where detours meet. But a higher price on sharing, or a tree of detours for each lane,

@@ -52,7 +52,8 @@ impl Router {
 
     /// The data shard of this one's block that is least likely to arrive, if a repeat is worth its bytes.
     fn choose_repeat(&self, serial: u64) -> Option<Repeat> {
-        self.flights.by_serial.get(&serial).filter(|flight| flight.shard.code.needed > 1)?;
+        // A vast mesh's relays may share cores. A late shard has then waited for one, and more packets make that worse.
+        self.flights.by_serial.get(&serial).filter(|flight| flight.shard.code.needed > 1 && !self.map.is_vast)?;
         let outlook @ Outlook { lack, pending, soon } = &self.outlook(serial)?;
         let is_doubted = |flight: &Flight| flight.is_stalled || flight.is_rumoured;
         let is_troubled = |shard: &&Pending| self.hope(shard.sendings[0], *soon).is_none_or(is_doubted);
