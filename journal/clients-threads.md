@@ -53,6 +53,11 @@ In the two good runs, nine of the twelve counted seconds had a p99 of 68 to 80 m
 - That the load generator was the limit.
 - That the standard lock was at fault for waking its sleepers one by one. `parking_lot` does not, and gained nothing.
 
+## One producer
+
+`scree send` over one relay, on two crowded cores, three times each. The clients' threads took 0.45-0.48 s before and 0.37-0.48 after for 500,000 messages of 100 bytes.
+For 100 MB they took 0.45-0.50 and 0.37-0.50 in messages of 1,000 bytes, and 0.34-0.36 and 0.25-0.32 in those of 60,000. TLS, Python and Kafka were tested and not timed.
+
 ## What stands in the way
 
 | figure | measured | in the way |

@@ -4,7 +4,7 @@
 Each hand-over between threads costs about 35 µs ([links.md](links.md)), and a sync must never hold up a receipt. So the
 machine has no thread of its own: it sits behind a lock, and whichever thread has news runs it.
 
-**Since then.** The sender has [two gRPC threads](fixed-costs.md) and not one, and the connections have
+**Since then.** The sender has [two to six gRPC threads](clients-threads.md) and not one, and the connections have
 [a thread of their own](mesh-thread.md).
 
 ## Who runs the machine

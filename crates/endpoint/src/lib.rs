@@ -64,7 +64,7 @@ pub use self::watch::{
 use crate::access::{Guests, for_admins};
 
 /// Half of the cores, within these. One receipt is answered on dozens of calls, and a message that has a request to
-/// itself takes 50 µs of these threads (`journal/clients-threads.md`).
+/// itself takes 100 µs of these threads (`journal/clients-threads.md`).
 const CLIENT_THREADS_MIN: usize = 2;
 const CLIENT_THREADS_MAX: usize = 6;
 
