@@ -24,7 +24,7 @@ A refused producer asks again after 20 to 100 ms, and finds room only if nobody 
 Room is kept for the front of the line until its producers send again. Three bounds keep that from doing harm:
 
 - Whatever fits is taken while a quarter of the window is free, as before.
-- A producer loses its place if it does not ask again while one or two windows are admitted. That needs no clock.
+- A producer loses the room that is kept for it if it does not ask again while one or two windows are admitted. That needs no clock. It [keeps its turn](bugs/slow-retrier-starves-in-the-line.md).
 - Beyond two windows the line takes only one request of each producer. My first version had no such bound, and one client's backlog could have held up all others for an hour.
 
 In the unit test's model, ten producers whose rates differ fortyfold wait 146 to 154 steps. If no room is kept, they wait 2 to 225.
@@ -43,6 +43,6 @@ So the sender sees under half a second of its backlog, and all of a light produc
 
 ## What it costs, and what is left
 
-- A light producer now waits in the line too, for up to two windows beyond the window itself. Before, its chance was as good as anybody's.
+- A light producer now waits in the line too, for up to two windows beyond the window itself. Before, its chance was as good as anybody's. In an independent test a lone command behind two floods waited up to 3.2 s, against 0.5 before (one run each).
 - A request is taken whole. One that has its producer's whole backlog brings new messages in with the oldest.
 - A request of over a quarter of the window can still starve, since no more than that may be kept.

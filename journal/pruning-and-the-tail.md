@@ -21,7 +21,8 @@ I timed a loop of two synced writes of 100 KB beside each thing that pruning doe
 That kernel reads 8 MiB ahead. The pauses were not taken, since pruning must keep up at the top rate. For the same reason a sender that has more than one segment to prune still reads through the cache.
 
 **The lab made it worse.** It keeps a removed file under another name until the folder is synced, so that a power cut can bring it back. The next such sync was mostly the commit thread's, when it began a segment.
-So in the lab that thread freed the file itself. The pruning thread now does, as it would without the lab. **Part of the gain below is therefore the rig's.**
+So in the lab that thread freed the file itself. Now a thread of its own does, as pruning would without the lab. **Part of the gain below is therefore the rig's.**
+For those runs the lab synced the folder after each large removal instead. A second reader found that less strict, since no power cut could then undo one, so it was replaced.
 
 | one relay, a round trip of 40 ms, 40,000 a second, 200 MB kept | median, ms | p99 | p99.9 |
 |---|---|---|---|

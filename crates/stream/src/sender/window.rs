@@ -138,9 +138,14 @@ impl Window {
         }
     }
 
-    /// Those that have not asked again while a whole window was admitted.
+    /// Those that have not asked again while a whole window was admitted lose their room. They keep their turn, unless
+    /// others lack places.
     fn drop_absent(&mut self) {
-        self.places.retain(|_, place| std::mem::take(&mut place.is_present));
+        let has_spare_places = self.places.len() < LINE_PRODUCERS_MAX;
+        self.places.retain(|_, place| {
+            place.kept = if place.is_present { place.kept } else { [0; 2] };
+            std::mem::take(&mut place.is_present) || has_spare_places
+        });
         self.kept = self.places.values().fold([0; 2], |sum, place| plus(sum, place.kept));
         self.admitted = [0; 2];
     }
@@ -244,6 +249,21 @@ mod tests {
     #[test]
     fn producers_that_have_left_lose_their_room() {
         waits(&[40, 20, 10, 2, 2, 2, 1, 1, 1, 1], 20, 600);
+    }
+
+    #[test]
+    fn a_producer_that_pauses_for_many_windows_keeps_its_turn() {
+        let (mut window, mut unsaved, mut taken) = (Window::new([1000; 2]), 1000, 0);
+        assert!(!window.admits([unsaved; 2], offer(1, 0, 1)));
+        for _ in 0..500 {
+            while window.admits([unsaved; 2], offer(0, taken, 10)) {
+                (unsaved, taken) = (unsaved + 10, taken + 10);
+            }
+            (1..10).for_each(|request| window.note_refused(offer(0, taken + 10 * request, 10)));
+            unsaved -= 10;
+            window.note_saved();
+        }
+        assert!(taken > 4000 && window.admits([unsaved; 2], offer(1, 0, 1)));
     }
 
     #[test]

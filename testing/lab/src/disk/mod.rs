@@ -14,7 +14,7 @@ use std::{fs, io};
 
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use scree_base::encode;
-use scree_log::{Disk, File, REMOVAL_SLICE_BYTES, Syncing};
+use scree_log::{Disk, File, Syncing};
 
 use crate::board::{Board, Gauge};
 use journal::Journal;
@@ -131,14 +131,10 @@ impl<D: Disk> Disk for VolatileDisk<D> {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let mut names = lock(&self.names);
-        let is_large = fs::metadata(self.undo.data.join(name)).is_ok_and(|it| it.len() > REMOVAL_SLICE_BYTES);
         if let Some(inode) = self.keep_in_limbo(name)? {
             names.push(&NameChange::Removed { name: name.to_owned(), inode })?;
         }
-        self.real.remove(name)?;
-        drop(names);
-        // As the real disk would have, but for the name in limbo. So the file is freed here, and not by some later commit.
-        if is_large { self.sync() } else { Ok(()) }
+        self.real.remove(name)
     }
 
     fn evict(&self, name: &str) {

@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::io;
 use std::os::unix::fs::{DirEntryExt, FileExt};
 use std::path::{Path, PathBuf};
+use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rand::Rng;
+use scree_log::remove_in_slices;
 
 use super::journal::Journal;
 
@@ -76,7 +77,12 @@ impl Undo {
     /// For a file whose removal has been synced.
     pub fn forget_file(&self, inode: u64) -> io::Result<()> {
         if_present(fs::remove_file(self.writes_path(inode)))?;
-        if_present(scree_log::remove_in_slices(&self.limbo_path(inode)))
+        let (limbo, freed) = (self.limbo_path(inode), self.notes.join(format!("{inode}.freed")));
+        if fs::metadata(&limbo).is_ok_and(|it| it.len() > scree_log::REMOVAL_SLICE_BYTES) {
+            // Without the limbo, pruning would have freed it, and no commit's thread.
+            return if_present(fs::rename(limbo, &freed).map(|()| _ = thread::spawn(move || remove_in_slices(&freed))));
+        }
+        if_present(fs::remove_file(limbo))
     }
 
     /// Declares all of the data folder synced.
