@@ -32,6 +32,16 @@ In turn on 32 quiet cores, without link-time optimisation. Each row is one pair 
 | `field --stretch 2.2 --loss 0.002` | 86303 | 50 | 136 / 471 / 558 | 137 / 378 / 538 |
 
 Those had the stamps on, and the later build also had the cap on pauses that is described below. Resends on `field` fell from 8 and 11 a second to 0.2 and 0.4, for about 100 repeats and 3% more CPU.
+These are of the code that was kept, 7250bd7e, against 3521e45e:
+
+| Median / p99 / p99.9 | Seed | Seconds | Before | After |
+|---|---|---|---|---|
+| `field` | 86311 | 140 | 65 / 136 / 259 | 64 / 91 / 120 |
+| Long links | 86312 | 55 | 118 / 328 / 460 | 122 / 246 / 315 |
+| `bait` | 86313 | 50 | 70 / 181 / 242 | 72 / 164 / 190 |
+
+In the first of those six runs the host took 50 s of CPU, and in no other over 1.1, so that pair flatters the change. CPU rose by 1 to 5%.
+**None is as long as its target asks,** `bait` misses its 150, and `turncoat` and `nursery` were not played on real processes.
 
 ## What each change gains
 
@@ -70,13 +80,13 @@ So this does not show that repeats do harm there. It shows that the way back fro
 
 ## Leads
 
-- **Spare lanes that are probed** halved the slow share in two rows of three, and may be the cure for `bait`. They were not played on real processes.
+- **Spare lanes that are probed** about halved the slow share in two rows of three, and may be the cure for `bait`. They were not played on real processes.
 - **A link remembers an outage as a pause,** and waits 1.5 times as long before it takes a detour, for 128 replies. On real processes 4% of all hops had a pause of over 50, and such links lose shards without a hint.
   Fading it in a second left 0.2% (simulated). Neither that nor a cap showed a clear gain in the p99, and the fallback modes share those links, so it is left as it is.
 
 ## What stands in the way
 
-- **The median.** The mesh's part is 58 to 64 on a best round trip of 35. A shard takes 32 to 35 there, of which 23 are its links, since a block waits for its third or fourth path. So 73 is out of reach.
+- **The median.** The mesh's part is 58 to 64, where the best round trip is about 35. A shard takes 32 to 35 there, of which 23 are its links, since a block waits for its third or fourth path. That leaves no room for a p99 of 73.
 - **Long links fill the line.** The router takes it for 100 MB/s, and data, parity, repeats and scouts are 93. One shard in seven is in trouble, half of the blocks have 4 in 6, and a sixth only 2 in 3.
   A hint from the last link comes no sooner than an answer would, so each such failure costs a round trip of 100.
 - **Fresh convictions.** The p99 of each 10 s still rises from 80 to 100 in the first minute, while they gather. That link was not tested apart.
