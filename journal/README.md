@@ -96,6 +96,8 @@ What those need to know:
 ## Routing
 
 - [The long attack](long-attack.md). Verdicts outlive the corruption, so old blame shares one price.
+- [The steady state](steady-state.md). Where the time goes after a quarter of an hour, each target of speed with its result, and what stands in the way.
+- [Repeats](repeats.md). A shard in trouble leaves again by itself, and a block's pieces have one length.
 - [A layer that keeps promise 4](guarantee.md). Fixed rates, signed timetables, and turns with the fast router.
 - [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
 - [A code across paths](code-across-paths.md). Shards in place of copies, a price on the stake, and less work for a light load.
@@ -157,6 +159,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
 - [A membership is known by its lineage](membership-lineage.md).
 - [Asking the neighbours at each start](asking-at-each-start.md). How a restored endpoint learns of withdrawn keys.
+- [A restart that is as good as a pause](restart-as-a-pause.md). It met its target, let a retired key in, and was taken out.
 
 ## Links
 
@@ -278,7 +281,9 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Attacking streams in groups, and the last nine fixes](attacking-streams-in-groups.md). A lost line in a pipe, a follower's wrong answer, and a drain that relays can hold up.
 - [Second readings of the tests that changed since 0.6.0](changed-tests/since-0.6.0.md).
 - [The receiver's floods](the-receivers-floods.md). Stalls of the main job that a note after each conviction caused.
-- [Cheaper planning](cheaper-planning.md). The same decisions for less CPU, and why the clients are back on two threads.
+- [Cheaper planning](cheaper-planning.md). The same decisions for less CPU, and why the clients were then back on two threads.
+- [The mesh thread waits for memory](cold-mesh-thread.md), and [the clients' threads slept at a lock](clients-threads.md). The sender's slack, and what holds the top rate.
+- [A line at a full window](line-at-a-full-window.md), and [pruning held up the commits](pruning-and-the-tail.md).
 - [Three regressions of the router](three-regressions.md). A slow path, the search's brake and a lone path.
 - [Bulk on hosts that stall](bulk-among-stalls.md). Jitter that passed for a queue.
 - [One read at a time in a pipe](one-read-at-a-time.md). A lock, and lines that go back whole.

@@ -21,3 +21,11 @@ CI gives the simulators, the real processes and the Python tests cores of their 
 
 Expected failures are strict, so a bug that is mended cannot stay listed. But some bugs are races, or rates near their bound, and strictness on one play would be flaky.
 So an open bug's script counts as gone only after four misses in a row.
+
+## On eight cores
+
+CI once had 32 cores, and gave each stage its own. On eight, the daemon's tests now run alone. The Python tests and the open bugs follow, and the simulators, whose verdicts need no clock, run beside those under `SCHED_IDLE`.
+
+A first run shared the machine with other builds and tests, and six of 1,436 tests failed. Three were races of the tests, which [are mended](changed-tests/since-0.6.0.md#with-the-work-on-speed). Three gave up after 60 s.
+The daemon's tests had written 235 GB, since each start of a stream zeroed a spare file of 64 MiB in 256 synced slices. A stream now starts with the spare of a slow one, which is 4 MiB.
+That costs a busy stream its zeroed room for its first two segments, or 3 s at the full rate. The cost was not timed.

@@ -25,7 +25,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | wrong | [a filter, a stop of both processes or another writer defeats the take-back from a pipe](beyond-the-pipe.md) | `BEYOND_THE_PIPE` in `tests/test_leases.py` | exclusive reads have no pipe any more |
 | wrong | [kafkajs reorders overlapping sends under long retry times](kafkajs-retry-reorders-records.md) | `test_a_send_that_sleeps_through_the_probe...` | a refusal would end every correct kafkajs producer |
 | wrong | [a new librdkafka group that loses its partition jumps to an end](librdkafka-restarts-a-partition-after-a-late-end.md) | `LATE_END` in `tests/test_kafka_starts.py` | mended for groups in `readers` |
-| wrong | a consumer with a new Kafka group's `client.id` is told that group's older end; **new with a fix** | `readers/kafka-new-group-gives-others-an-old-end.py` | not tried; the old bug, [a skipped backlog](new-kafka-group-skips-an-outages-backlog.md), was worse |
+| wrong | [a consumer with a new Kafka group's `client.id` is told that group's older end](new-kafka-group-gives-others-an-old-end.md); **new with a fix** | `readers/kafka-new-group-gives-others-an-old-end.py` | a mend made groups skip, and was undone; the old bug, [a skipped backlog](new-kafka-group-skips-an-outages-backlog.md), was worse too |
 | wrong | [a tunnel that is frozen with its clock delivers old bytes](tunnel-delivers-old-bytes.md) | **none** | no program can see such a freeze |
 | wrong | [a backup of format 6 that lacks `main` passes `--verify`](verify-passes-a-damaged-backup.md) | **none** | it looks like one of a single stream |
 | security | [an endpoint from a snapshot, or from a backup of 0.6.0, trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_it_comes_from_a_snapshot_meanwhile` | mended for copies; a snapshot has a restart's bytes |
@@ -33,10 +33,13 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | security | [a node that is resumed from a snapshot of its memory repeats itself](memory-snapshot-repeats-serials.md) until its clock is right | **none** that fails | partly mended |
 | security | [a single end without the `revoked` list admits revoked clients](playbook-gives-a-new-member-no-revocations.md) | **none** | members compare their lists; the two ends may have different authorities |
-| security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-end-trusts-a-key-retired-by-hand.md#a-member-of-its-own-group) | **none** | it gets nothing new; the rest was not tried |
+| security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md) | `nor_anything_that_it_has_stored` | a mend stopped moved groups, and was undone; its entry has the next try |
 | security, as a limit | [no forward secrecy](../membership-lineage.md) | **none** | not tried; it needs a fresh exchange in the ends' handshake |
 | security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | **none** | not tried |
 | slow | [memory still grows under a moving attack, and the p99 is 111 to 127 ms against a target of 110](../long-attack.md) | **none**; `bench/soak` measures it | the waits are level for 14 minutes; play 30 |
+| slow | [a restart under attack stops a single end's stream for 4 to 5 s](../restart-as-a-pause.md) | **none**; `bench/limits restarts` measures it | 0.7 to 1.0 s was built, and let a retired key in |
+| slow | [packets that wait in the sender's own line are sent again](../repeats.md#drawn-meshes) | **none** | traced on three drawn meshes; not tried |
+| slow | [the busiest producer waits longest at a full window](../line-at-a-full-window.md) | **none** | the sender cannot see its backlog |
 | stop | what independent tests have found at the limits, behind proxies, between members, in the mesh and in the runbooks | the scripts in `tests/open_bugs`; [known issues](../../docs/known-issues.md) describes each | not tried |
 | stop | [Kafka reads nothing from a receiver that has restarted without a sender](kafka-reads-nothing-without-a-sender.md), and [new groups are refused needlessly](new-kafka-groups-are-refused-needlessly.md) | in `tests/test_kafka_offsets.py` and `tests/test_kafka_starts.py` | |
 | stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, and for 10 s if its volume hangs at a start | **none** | needs an election for the site itself |
@@ -70,7 +73,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | small | [groups have a median 2 to 6 ms longer than at c8e918b0](../election-timeout.md#on-a-quiet-machine) | **none**; `failover` measures it | not traced |
 | small | [commands wait beside bulk at the full rate or on a line that narrows](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
 | small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
-| path | [the scheduled mode's search fills crowded cores after an outage](../spare-time.md#what-failed-and-what-stands-in-the-way) | **none**; `the_router_gets_crowded_machines_back...` shows it with `outage(10)` | the router's own floods are confined now |
+| path | [the scheduled mode's search fills crowded cores after an outage](../spare-time.md#what-failed-and-what-stands-in-the-way) | **none**; `the_router_gets_crowded_machines_back...` shows it with `outage(10)`, and [on five seeds of eight](../repeats.md#not-in-a-vast-mesh) as it is | the router's own floods are confined now |
 | path | [in a vast mesh, a path that only a fallback can use waits 144 s more](../confining-the-fallback.md); **new with a fix** | **none** that fails | the price of confining those modes |
 | path | [a start among traitors, a gang that strikes after serving, and stolen keys cost about a second](../runs-and-shadows.md#what-stands-in-the-way) | **none** | a report of a loss takes 120 to 180 ms |
 | path | [a path of 12 s behind a lent acknowledgement pauses for 35 s on one seed in 48](../three-regressions.md) | **none**; `that_path_has_no_long_gap_on_any_seed` stops at 24, and it is seed 48 | not traced |
@@ -89,6 +92,9 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 
 **Suspected or seen once, and without a test:**
 
+- By reading: a `Read` whose request has over 4 KiB holds 768 KiB of the budget for long requests until it ends, and a call that was refused for memory may queue a window of frames uncharged.
+- On an overloaded disk, `storm_of_disks`, `evacuation::of_a_single_sender` and `members_that_have_led_forget_the_window_that_was_full` each gave up after 60 s. They pass on a quiet one.
+- Three planted bugs' patches no longer apply: `early-accept`, `skipped-sync` and `stranded-leader-stays`.
 - Seed 8589934773 of the groups' trial stalls, as it does at 2c3666fd, and seed 8589934592 stopped as `Outdated`. Neither is mended.
 - [A story about the time since a backup](../changed-tests/time-since-a-backup.md) failed before it was narrowed. That was not traced.
 - A round trip of over 10 s between the ends earns messages no age, and the members of a group do not compare their `keep_seconds` and `keep_bytes`. Both are by reading.
@@ -166,6 +172,8 @@ A bug is fixed unless it is [listed above](#open).
 
 ### Found since 2c3666fd
 
+- [Neighbours held a start for one wait after another](neighbours-hold-a-start-in-turns.md)
+- [A producer that retried slowly never got into a full window](slow-retrier-starves-in-the-line.md)
 - [A stall at the end of flooding's turn added to the next turn's](a-stall-outlasts-floodings-turn.md)
 - [`add-stream.yml` stopped halfway at a group that had grown](add-stream-fails-at-a-grown-group.md)
 - [`stream adopt` gave the receiver the sender's retention](adopt-gives-the-receiver-the-senders-retention.md)
