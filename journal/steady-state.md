@@ -41,3 +41,8 @@ are 70% busy. So the work went to the router's losses, to those threads and to t
 In that run the 600 relays' own memory was 2,424 MiB after a minute, 3,678 after five, 4,169 after ten and 4,424 after fourteen. The largest stayed between 10.3 and 12.0 MiB from the second minute on.
 The allocator's own counts, in twelve relays, were 3.8 MiB in use of 6.0 after three minutes, and 4.4 of 7.4 after twelve. So over half of the growth is room that a burst once took and the allocator keeps.
 The mean rises toward the largest as each relay has its turn on a busy path.
+
+## On five sites
+
+**The question, written before the run.** There the owner's own job went from a p99 of 200 ms to 2 s in ten minutes, and the senders lost up to 60% of their time to other tenants. Is it level now, and under 250?
+One machine has neither the tunnels nor that stolen time, so it takes the same 22 machines, and one for the load.
