@@ -3,6 +3,8 @@
 **Verdicts outlived the corruption.** Under `field`, 530 of 600 relays were soon excluded, the router had no second lane, and the p99 went from 0.1 s to seconds.
 Now an exclusion bars nothing. A conviction has its full price for 30 s, and all older ones share one such price. Suspects and links' queues age too.
 
+[The steady state](steady-state.md) has later figures.
+
 ## How it was found
 
 [The soak of 0.6.0](last-check-0.6.0.md#the-soak) showed it, and a later study traced it. The simulator had hidden it by giving every exclusion 60 s. It now has the

@@ -36,11 +36,57 @@ Only the last column adds up. The others' rows are sums of the finer stages' qua
 **Why the last are last.** Four tenths of their wait is a lost packet that is sent again, or the wait behind one, and a fifth is a stall of either end's disk. No machine is full, but three of the sender's threads
 are 70% busy. So the work went to the router's losses, to those threads and to the stalls.
 
+## After
+
+The same command and seed with ced0be23, which has [repeats](repeats.md), [a cheaper mesh thread](cold-mesh-thread.md), [cheaper clients](clients-threads.md) and [gentler pruning](pruning-and-the-tail.md).
+It ran on another borrowed machine, so the two tables are no pair. Those entries have each change's own gain. The lab no longer frees pruned files on a commit's thread, so a part of the disk's rows is the rig's.
+
+| Stage in minute 15, ms | Limit | Median | 90% | Slowest |
+|---|---|---|---|---|
+| The client, and on to the sender's queue | 0.01 | 0.8 | 1.7 | 1.4 |
+| Gathering, commit and sync | 0.13 | 2.7 | 4.5 | 3.3 |
+| Waiting for a packet | 0 | 1.2 | 2.8 | 1.7 |
+| Sealing, parity and resending | 0 | 0.5 | 3.2 | 1.6 |
+| The links' own delay, there and back | 35.0 | 43.0 | 47.9 | 45.0 |
+| Lines and relays, there and back | 0.26 | 9.6 | 17.6 | **21.6** |
+| The receiver: opening, queue and syncs | 0.13 | 2.3 | 5.2 | 5.4 |
+| The record, the answer and hand-offs | 0.01 | 1.9 | 3.8 | 3.7 |
+| **All** | **35.5** | **64.9** | **72.7** | **83.7**, and a p99 of 81 |
+
+| Threads, % of their time | Cores | Computing | Kernel | Disk | Waiting for a core | Idle |
+|---|---|---|---|---|---|---|
+| The sender's clients, six | 2.19 | 23 | 14 | 0 | 4.2 | 59 |
+| Its mesh thread | 0.60 | 54 | 6.4 | 0 | 3.9 | 36 |
+| Its commits | 0.44 | 15 | 28 | 31 | 4.0 | 21 |
+| Its links | 0.44 | 29 | 15 | 0 | 4.6 | 51 |
+| The receiver's links | 0.49 | 35 | 14 | 0 | 5.0 | 46 |
+| 136 busy relays | 7.04 | 3.9 | 1.2 | 0 | 0.4 | 94 |
+
+**Why the last are last.** In these 25 s no longer for a loss or a disk, but for 12 ms more in the queues of lines and relays. The p99 is 2.3 times the limit.
+**What stands in the way of twice** is the median: a block waits for its third or fourth path, which adds 8 ms of links, and each hop takes a whole shard before it passes it on.
+With the stamps on, the aged mesh thread is still 60% busy, so the sender has less slack than short runs show.
+
+## Thirty minutes
+
+    bench/soak field figures.json --seed 86402
+
+One run of ced0be23 on that machine, whose host took up to 12% of its time in a minute. All 72,000,000 messages were right. **The median was 62 ms and the p99 99,** the p99.9 266, and the longest wait 628.
+
+| Minute | 1 | 2 | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|---|---|---|---|---|---|---|---|
+| p99 of the usual 10 s, ms | 84 | 123 | 75 | 85 | 77 | 75 | 74 | 78 |
+| Memory of all nodes, MiB | 10,552 | 11,173 | 11,778 | 12,295 | 12,563 | 12,703 | 12,784 | 12,902 |
+
+**"No minute over 1.5 times the first" holds only for each minute's usual 10 s,** of which the second minute's was the worst, with that 12%. Whole minutes miss it five times. Reckoned from the medians of their slowest six tenths of a second,
+minutes 2, 7, 12, 14 and 28 had a p99 of about 160 to 360, and the first about 82. Each had a stall of up to 1.5 s in which waits reached 0.2 to 0.6 s. Whether the router, the disk or the host makes those was not traced.
+
 ## The relays' memory
 
-In that run the 600 relays' own memory was 2,424 MiB after a minute, 3,678 after five, 4,169 after ten and 4,424 after fourteen. The largest stayed between 10.3 and 12.0 MiB from the second minute on.
+In the first run the 600 relays' own memory was 2,424 MiB after a minute, 3,678 after five, 4,169 after ten and 4,424 after fourteen. The largest stayed between 10.3 and 12.0 MiB from the second minute on.
 The allocator's own counts, in twelve relays, were 3.8 MiB in use of 6.0 after three minutes, and 4.4 of 7.4 after twelve. So over half of the growth is room that a burst once took and the allocator keeps.
 The mean rises toward the largest as each relay has its turn on a busy path.
+
+**It has not levelled off after 30 minutes.** It was 4,291 MiB after ten, 4,686 after twenty and 4,858 after 29, so it still gained 19 MiB a minute, or 32 KiB a relay. If every relay came to the 12 MiB of the largest, all would have 7,200.
 
 ## On five sites
 
