@@ -8,7 +8,7 @@ Every one of those that lost data, answered wrongly or let somebody in is mended
 - [Ageing by attendance](ageing-by-attendance.md) and [parity is no cache](parity-is-no-cache.md), for storage, and [one ledger](the-ledger.md) for `scree read`.
 - [Exclusive reads need `--exec`](changed-tests/exclusive-needs-exec.md), and [plain counts are refused by default](bugs/plain-counts-pass-for-the-callers-own.md). Both break programs, and the changelog has their steps.
 - [The tunnel was rewritten](bugs/tunnel-after-its-rewriting.md).
-- [The long attack](long-attack.md). Its wait is level for 14 minutes.
+- [The long attack](long-attack.md). Its wait is level for 30 minutes. [The steady state](steady-state.md#the-targets) has each target of speed with its result.
 
 ## What was played
 
@@ -24,7 +24,7 @@ Three independent tests took the core, the clients and the operator's tools, and
 
 ## What was not done
 
-- The soak of 30 minutes, and `bench/tunnel` on the new tunnel. The README's figures of 30 s are those of 0.6.0.
+- `bench/tunnel` on the new tunnel. The README's figures of 30 s are those of 0.6.0.
 - The runbooks as tests, with groups, TLS and systemd. Five scripts in `tests/open_bugs/user` show their gaps.
 - The simulator's check before a disk is removed, the invariants in release builds, and drills with further streams.
 - Most stories about a full disk still run without parity, which is not the default.

@@ -1,5 +1,7 @@
 # Where the time goes after a quarter of an hour
 
+**Thirty minutes of `field` now have a p99 of 99 ms, where 2c3666fd had 2,927.** Two of three further seeds meet the target of 110, and most other targets are missed. [The last table](#the-targets) has them all.
+
 **The questions, written before the runs.** `field` needs 13 cores, and the machine that we build on has 8. So one borrowed machine of 32 is to say: where does a message's time go in minute 15,
 what do the sender's threads spend theirs on, which thread is full at the top rate, and is the relays' growing memory in use or only kept by the allocator?
 
@@ -78,7 +80,20 @@ One run of ced0be23 on that machine, whose host took up to 12% of its time in a 
 | Memory of all nodes, MiB | 10,552 | 11,173 | 11,778 | 12,295 | 12,563 | 12,703 | 12,784 | 12,902 |
 
 **"No minute over 1.5 times the first" holds only for each minute's usual 10 s,** of which the second minute's was the worst, with that 12%. Whole minutes miss it five times. Reckoned from the medians of their slowest six tenths of a second,
-minutes 2, 7, 12, 14 and 28 had a p99 of about 160 to 360, and the first about 82. Each had a stall of up to 1.5 s in which waits reached 0.2 to 0.6 s. Whether the router, the disk or the host makes those was not traced.
+minutes 2, 7, 12, 14 and 28 had a p99 of about 160 to 360, and the first about 82. Each had a stall of up to 1.5 s in which waits reached 0.2 to 0.6 s. Those were not traced.
+The three longest came at 393, 827 and 1,641 s, so look for something whose period doubles. In two of those minutes the nodes had 400 to 600 more descriptors open, and all runs below gained memory faster in minute 7.
+
+## Eight minutes, in turn with 2c3666fd
+
+`bench/soak field --seconds 480`, on 32 cores and without link-time optimisation, once for each new seed. No run broke a promise.
+
+| Seed | 2c3666fd: median / p99, ms | ced0be23 | Its usual 10 s: first minute, worst | CPU before and after, s | Time that the cores waited for the host, s |
+|---|---|---|---|---|---|
+| 86601 | 79 / 976 | 63 / **105** | 89, 105 | 8,373, 8,852 | 5, 7 |
+| 86602 | 97 / 1,808 | 69 / **174** | 140, 197 | 7,985, 8,632 | **2,279, 2,065** |
+| 86603 | 78 / 952 | 64 / **109.8** | 82, 97 | 8,376, 9,212 | 6, 8 |
+
+**The worst seed misses the target.** The host took an eighth of the machine during it. Its usual 10 s were at 120 to 197 for four minutes, and at 75 to 80 after that. It was not played again. The new build takes 6 to 10% more CPU.
 
 ## The relays' memory
 
@@ -92,3 +107,31 @@ The mean rises toward the largest as each relay has its turn on a busy path.
 
 **The question, written before the run.** There the owner's own job went from a p99 of 200 ms to 2 s in ten minutes, and the senders lost up to 60% of their time to other tenants. Is it level now, and under 250?
 One machine has neither the tunnels nor that stolen time, so it takes the same 22 machines, and one for the load.
+
+This is one run of ced0be23 on `corvane`, seed 86501, for 600 s. The sites, their delays and losses and the sender's line were as in the earlier run. All 24,000,000 messages were right, and came at the full rate.
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | All |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Median of the usual 10 s, ms | 75 | 78 | 102 | 106 | 154 | 127 | 80 | 77 | 76 | 75 | 83 |
+| Their p99 | 170 | 150 | 377 | 260 | 1,083 | 409 | 148 | 116 | 149 | 111 | **1,735** |
+| Stolen from the sender's machine, % of all its time | 12 | 20 | 29 | 31 | 43 | 29 | 16 | 6 | 2 | 6 | |
+
+**The wait no longer grows, but the target of 250 is missed.** The tenth minute had 111, where 2c3666fd had 2,036 on other machines. The tail follows the time that is stolen from the sender: up to 20% it is under 170, and at 43% the sender falls seconds behind.
+
+## The targets
+
+| p99 in ms, unless stated | 2c3666fd | Target | Now | What stands in the way |
+|---|---|---|---|---|
+| `field`, 30 minutes | 2,927 | 110 | **99** | |
+| No minute over 1.5 times the first | | | Five of 30 are | Lone stalls, untraced |
+| Three seeds of 8 minutes | 952-1,808 | 110 | 105, 174, 109.8 | A robbed host, and those stalls |
+| Five sites | 3,213 | 250 | 1,735 | A robbed sender |
+| Long links | 557 | 350 | [246 over 55 s](repeats.md) | The sender's line is full |
+| 4,000 producers | 1,099-2,899 | 100 | [143 over 12 s](clients-threads.md) | The lab's own threads, in part |
+| The sender's busiest thread | 67% | 35% | [41%](clients-threads.md); the mesh thread [36%](cold-mesh-thread.md), and 60% when aged | Wake-ups and cache misses |
+| Top rate, a second | 404,000-459,000 | 600,000 | [Unchanged](cold-mesh-thread.md#what-stands-in-the-way) | Seven threads and the machine fill together |
+| A restart's gap | 5.4 s | 1.5 s | [4.3-4.5](restart-as-a-pause.md), on another workload | A shorter wait lets a retired key in |
+| `bait`, `turncoat`, `nursery` | 99-184 | 150 | [`bait` 164 over 50 s](repeats.md) | Not played for 5 minutes |
+| 100 machines | 35,233 a second, 18,842 | 40,000, 1,200 | [Missed](hundred-machines.md#the-hypotheses-in-turn-on-one-set-of-machines), before these changes | A robbed sender, and waits for the relays' cores |
+
+Nobody else has attacked the repeats, the mesh thread's changes or the second sealing thread. The simulators' tests pass with them.

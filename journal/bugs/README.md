@@ -36,7 +36,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md) | `nor_anything_that_it_has_stored` | a mend stopped moved groups, and was undone; its entry has the next try |
 | security, as a limit | [no forward secrecy](../membership-lineage.md) | **none** | not tried; it needs a fresh exchange in the ends' handshake |
 | security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | **none** | not tried |
-| slow | [memory still grows under a moving attack, and the p99 is 111 to 127 ms against a target of 110](../long-attack.md) | **none**; `bench/soak` measures it | the waits are level for 14 minutes; play 30 |
+| slow | [memory still grows after 30 minutes of a moving attack, lone stalls reach 0.7 s, and a robbed sender falls behind](../steady-state.md#the-targets) | **none**; `bench/soak` measures it | trace the stalls near 400, 820 and 1,640 s |
 | slow | [a restart under attack stops a single end's stream for 4 to 5 s](../restart-as-a-pause.md) | **none**; `bench/limits restarts` measures it | 0.7 to 1.0 s was built, and let a retired key in |
 | slow | [packets that wait in the sender's own line are sent again](../repeats.md#drawn-meshes) | **none** | traced on three drawn meshes; not tried |
 | slow | [the busiest producer waits longest at a full window](../line-at-a-full-window.md) | **none** | the sender cannot see its backlog |
