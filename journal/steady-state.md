@@ -126,12 +126,15 @@ This is one run of ced0be23 on `corvane`, seed 86501, for 600 s. The sites, thei
 | No minute over 1.5 times the first | | | Five of 30 are | Lone stalls, untraced |
 | Three seeds of 8 minutes | 952-1,808 | 110 | 105, 174, 109.8 | A robbed host, and those stalls |
 | Five sites | 3,213 | 250 | 1,735 | A robbed sender |
-| Long links | 557 | 350 | [246 over 55 s](repeats.md) | The sender's line is full |
-| 4,000 producers | 1,099-2,899 | 100 | [143 over 12 s](clients-threads.md) | The lab's own threads, in part |
-| The sender's busiest thread | 67% | 35% | [41%](clients-threads.md); the mesh thread [36%](cold-mesh-thread.md), and 60% when aged | Wake-ups and cache misses |
-| Top rate, a second | 404,000-459,000 | 600,000 | [Unchanged](cold-mesh-thread.md#what-stands-in-the-way) | Seven threads and the machine fill together |
+| Long links, 3 minutes | 557 | 350 | **276** | [The sender's line is full](repeats.md#what-stands-in-the-way) |
+| 4,000 producers | 1,099-2,899 | 100 | 268 over 30 s, at the full rate | [The lab's own threads, in part](clients-threads.md) |
+| The sender's busiest thread | 67% | 35% | The mesh thread 41%, and 60% when aged | [Wake-ups and cache misses](cold-mesh-thread.md#what-stands-in-the-way), also at [the clients](clients-threads.md) |
+| Top rate, a second | 404,000-459,000 | 600,000 | 397,000 | [Seven threads and the machine fill together](cold-mesh-thread.md#what-stands-in-the-way) |
 | A restart's gap | 5.4 s | 1.5 s | [4.3-4.5](restart-as-a-pause.md), on another workload | A shorter wait lets a retired key in |
-| `bait`, `turncoat`, `nursery` | 99-184 | 150 | [`bait` 164 over 50 s](repeats.md) | Not played for 5 minutes |
+| `bait`, `turncoat`, `nursery` | 99-184 over 30 s | 150 | 261, 191 and 153 over 100 s | Not traced. [Spare lanes](repeats.md#leads) are a lead |
 | 100 machines | 35,233 a second, 18,842 | 40,000, 1,200 | [Missed](hundred-machines.md#the-hypotheses-in-turn-on-one-set-of-machines), before these changes | A robbed sender, and waits for the relays' cores |
+
+The rows of long links, producers, threads, top rate and attacks are single runs of ced0be23 on 32 quiet cores, on seeds 86701 to 86706, and not in turn with 2c3666fd.
+**The three attacks are worse than 2c3666fd's shorter runs,** and only a pair of equal length can say whether that is the length or the code.
 
 Nobody else has attacked the repeats, the mesh thread's changes or the second sealing thread. The simulators' tests pass with them.
