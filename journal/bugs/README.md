@@ -93,7 +93,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 **Suspected or seen once, and without a test:**
 
 - By reading: a `Read` whose request has over 4 KiB holds 768 KiB of the budget for long requests until it ends, and a call that was refused for memory may queue a window of frames uncharged.
-- On an overloaded disk, `storm_of_disks`, `evacuation::of_a_single_sender` and `members_that_have_led_forget_the_window_that_was_full` each gave up after 60 s. They pass on a quiet one.
+- On an overloaded disk, `storm_of_disks`, `evacuation::of_a_single_sender` and `members_that_have_led_forget_the_window_that_was_full` each gave up after 60 s. They pass on a quiet one. So does `test_throwaway_groups_make_way...`, which failed twice on crowded cores. None had a fix of its own.
 - Three planted bugs' patches no longer apply: `early-accept`, `skipped-sync` and `stranded-leader-stays`.
 - Seed 8589934773 of the groups' trial stalls, as it does at 2c3666fd, and seed 8589934592 stopped as `Outdated`. Neither is mended.
 - [A story about the time since a backup](../changed-tests/time-since-a-backup.md) failed before it was narrowed. That was not traced.
