@@ -218,14 +218,13 @@ struct Sequel {
 
 /// Three layers of four relays, each linked to all of the next. All links flap, and in each outer layer one relay loses
 /// 1 packet in 50. The first relay of the middle layer is a little the fastest, and plays these attacks.
-fn besieged(attacks: &[Attack], seed: u64) -> Sequel {
-    const HALF_S: u32 = 30;
+fn siege(attacks: &[Attack], seed: u64, seconds: u32) -> (Simulation<MeshEndpoints>, NodeId) {
     let layer = |depth: u32| (4 * depth..4 * depth + 4).map(NodeId::relay).collect::<Vec<_>>();
     let layers = [vec![NodeId::SENDER], layer(0), layer(1), layer(2), vec![NodeId::RECEIVER]];
     let join = |pair: &[Vec<NodeId>]| pair[0].iter().flat_map(|&a| pair[1].iter().map(move |&b| (a, b))).collect();
     let (links, relay) = (layers.windows(2).flat_map::<Vec<_>, _>(join).collect::<Vec<_>>(), layers[2][0]);
     let own_links = Links::Pairs(links.iter().copied().filter(|&(a, b)| a == relay || b == relay).collect());
-    let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((2 * HALF_S).into(), 2000.0) };
+    let load = Load { sizes: vec![(64, 1.0)], ..Load::steady(seconds.into(), 2000.0) };
     let mut workload = Workload::new(Topology { relays: 12, links }, load);
     let faults = [
         delay(Links::All, 4.0),
@@ -236,7 +235,12 @@ fn besieged(attacks: &[Attack], seed: u64) -> Sequel {
         Fault::Corrupt { relays: vec![relay], corruption: Corruption::joined(attacks) },
     ];
     faults.into_iter().for_each(|fault| workload.add(0.0, fault));
-    let mut simulation = Simulation::<MeshEndpoints>::new(workload, Options::new(seed));
+    (Simulation::new(workload, Options::new(seed)), relay)
+}
+
+fn besieged(attacks: &[Attack], seed: u64) -> Sequel {
+    const HALF_S: u32 = 30;
+    let (mut simulation, relay) = siege(attacks, seed, 2 * HALF_S);
     let look = |second: u32| {
         simulation.run_until(second.into());
         simulation.survey().unwrap().relays.into_iter().find(|it| it.relay == relay).unwrap()
@@ -286,11 +290,31 @@ fn a_dropper_that_loses_its_share_in_runs_is_named_in_a_siege() {
     assert!(named_s > 45, "named for {named_s} s of 180");
 }
 
-/// It loses only a few in a run, and on some seeds is never named.
+/// Plays the siege until the relay has been named for [`NAMED_S_MIN`] on end. Gives the packets that it has lost by then.
+fn drops_until_named(attack: Attack, seed: u64) -> u64 {
+    const SECONDS: u32 = 600;
+    let ((mut simulation, relay), mut named_s) = (siege(&[attack], seed, SECONDS), 0);
+    for second in 1..=SECONDS {
+        simulation.run_until(second.into());
+        let is_named =
+            simulation.survey().unwrap().relays.iter().any(|it| it.relay == relay && it.standing == Standing::Avoided);
+        named_s = if is_named { named_s + 1 } else { 0 };
+        if named_s == NAMED_S_MIN {
+            return simulation.relay(relay).unwrap().packets_harmed();
+        }
+    }
+    panic!("it is never named on seed {seed}");
+}
+
+/// It loses only a few in a run, so on some seeds it takes longer.
 #[test]
 fn a_dropper_that_picks_packets_for_idle_links_is_named_in_a_siege() {
-    Draws::play(24, |seed| named_s_in_a_siege(Attack::Prowl { one_in: 2000 }, seed))
-        .assert_all_but(3, |&named_s| named_s >= NAMED_S_MIN);
+    let attack = Attack::Prowl { one_in: 2000 };
+    let drops_if_late =
+        |seed| (named_s_in_a_siege(attack, seed) < NAMED_S_MIN).then(|| drops_until_named(attack, seed));
+    let draws = Draws::play(24, drops_if_late);
+    draws.assert_all_but(3, Option::is_none);
+    draws.assert_all(|drops| drops.is_none_or(|drops| drops <= 12));
 }
 
 #[test]
@@ -300,12 +324,11 @@ fn a_dropper_that_pleads_a_detour_to_an_accomplice_is_named_in_a_siege() {
 }
 
 /// All of `corvane`. A dropper shows only after some 6,000 packets, so the sender is left with three of its neighbours.
-/// Says which of those is the first to be named for 5 s on end. The dropper is number 0.
-fn first_named_in_the_whole_attack(seed: u64) -> Option<usize> {
-    const SECONDS: u32 = 40;
+/// Says which of the `watched` first ones is the first to be named for 5 s on end. The dropper is number 0.
+fn first_named_in_the_whole_attack(seed: u64, watched: usize, seconds: u32) -> Option<usize> {
     const NAMED_S: u32 = 5;
     scree_sim::use_cheap_signatures();
-    let recipe = Recipe::new(seed, Layout::Layered, 600, Load::steady(SECONDS.into(), 40_000.0));
+    let recipe = Recipe::new(seed, Layout::Layered, 600, Load::steady(seconds.into(), 40_000.0));
     let recipe = recipe.flap().open_siege(400, 10.0, &Attack::main_job());
     let is_door = |relay: &NodeId| recipe.topology().links.contains(&(NodeId::SENDER, *relay));
     let doors: Vec<_> = recipe.spared().filter(is_door).take(3).collect();
@@ -314,8 +337,8 @@ fn first_named_in_the_whole_attack(seed: u64) -> Option<usize> {
     let mut simulation = Simulation::<MeshEndpoints>::new(recipe.build(), Options::new(seed));
     simulation.schedule(0.1, Fault::LinkDown { links: others });
     simulation.schedule(0.1, corrupt(&doors[..1], Attack::Spree { one_in: 2000, packets: 1 }));
-    let mut named_in_row = [0; 3];
-    let first_named = (1..=SECONDS).find_map(|second| {
+    let mut named_in_row = vec![0; watched];
+    let first_named = (1..=seconds).find_map(|second| {
         simulation.run_until(second.into());
         let relays = simulation.survey().unwrap().relays;
         for (door, seconds) in doors.iter().zip(&mut named_in_row) {
@@ -330,5 +353,10 @@ fn first_named_in_the_whole_attack(seed: u64) -> Option<usize> {
 
 #[test]
 fn a_dropper_of_one_in_2000_is_named_inside_the_whole_attack() {
-    Draws::play(8, first_named_in_the_whole_attack).assert_all_but(3, |&first| first == Some(0));
+    let draws = Draws::play(8, |seed| {
+        let is_first = first_named_in_the_whole_attack(seed, 3, 40) == Some(0);
+        (is_first, is_first || first_named_in_the_whole_attack(seed, 1, 160).is_some())
+    });
+    draws.assert_all_but(3, |&(is_first, _)| is_first);
+    draws.assert_all(|&(_, is_named_at_last)| is_named_at_last);
 }

@@ -125,14 +125,26 @@ fn the_routers_own_floods_keep_to_a_part_in_an_outage() {
     assert!(awake(&simulation) < 1500, "the router's floods woke {} relays", awake(&simulation));
 }
 
-#[test]
-fn the_router_gets_crowded_machines_back_from_a_fallback_mode() {
-    let mut simulation = simulate(outage(20), crowded(Options::new(1)));
+fn assert_back_from_a_fallback_mode(machines: u32, seed: u64) {
+    let mut simulation = simulate(outage(machines), crowded(Options::new(seed)));
     simulation.run_until(12.9);
     assert_eq!(simulation.survey().unwrap().layer, Layer::Scheduled);
     let figures = simulation.run(1.0);
-    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+    assert_eq!(figures.violations, [""; 0]);
+    assert!(figures.messages_unsaved == 0, "it has not caught up: {figures:?}");
     assert_eq!(simulation.survey().unwrap().layer, Layer::Fast);
+}
+
+#[test]
+fn the_router_gets_crowded_machines_back_from_a_fallback_mode() {
+    assert_back_from_a_fallback_mode(20, 1);
+}
+
+/// Known issue. The scheduled mode's search fills their cores.
+#[test]
+#[should_panic(expected = "it has not caught up")]
+fn and_only_ten_of_them() {
+    (1..=8).for_each(|seed| assert_back_from_a_fallback_mode(10, seed));
 }
 
 #[test]

@@ -80,6 +80,13 @@ fn that_path_has_no_long_gap_on_any_seed() {
     Draws::play(24, twelve_seconds_behind_a_lent_cumulative_ack).assert_all(|&(gap_s, _)| gap_s <= GAP_S_MAX);
 }
 
+/// It has paused for 35 s on this seed.
+#[test]
+fn nor_on_seed_48() {
+    let (gap_s, _) = twelve_seconds_behind_a_lent_cumulative_ack(48);
+    assert!(gap_s <= GAP_S_MAX, "it pauses for {gap_s} s");
+}
+
 /// Two relays of the path have 400 more neighbours, which come first in their charters.
 fn hubs(fault: impl Fn(Vec<NodeId>) -> Fault) -> Case {
     let mut case = Case::new(1.0, 260.0).gaps_from(60.0).share_from(165.0);

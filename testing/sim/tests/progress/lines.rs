@@ -60,20 +60,32 @@ fn links_with_jitter_and_loss_are_used_over_the_real_transports() {
     case.at(0.0, Fault::Shape { links: Links::All, shape }).assert_holds();
 }
 
+fn share_with_much_jitter(relays: u32, seed: u64) -> f64 {
+    let shape = Shape { delay_ms: 1.0, jitter_ms: 200.0, mbit_s: Some(8.0), ..Shape::default() };
+    let mut case = Case::new(8.0, 160.0).unshaped_chain(relays).share_from(80.0);
+    (case.options.links, case.options.seed) = (scree_sim::Links::Auto, seed);
+    let case = case.at(0.0, Fault::Shape { links: Links::All, shape });
+    let figures = case.simulation::<scree_sim::MeshEndpoints>().run(0.0);
+    assert!(figures.violations.is_empty() && figures.longest_gap_s <= GAP_S_MAX, "seed {seed}: {figures:?}");
+    figures.saved_mbit_s / 8.0
+}
+
 /// The share is 33 to 42%, so a seed misses now and then.
 #[test]
 fn so_mostly_are_links_with_much_jitter() {
-    let shares = Draws::play(12, |seed| {
-        let shape = Shape { delay_ms: 1.0, jitter_ms: 200.0, mbit_s: Some(8.0), ..Shape::default() };
-        let mut case = Case::new(8.0, 160.0).unshaped_chain(3).share_from(80.0);
-        (case.options.links, case.options.seed) = (scree_sim::Links::Auto, seed);
-        let case = case.at(0.0, Fault::Shape { links: Links::All, shape });
-        let figures = case.simulation::<scree_sim::MeshEndpoints>().run(0.0);
-        assert!(figures.violations.is_empty() && figures.longest_gap_s <= GAP_S_MAX, "seed {seed}: {figures:?}");
-        figures.saved_mbit_s / 8.0
-    });
+    let shares = Draws::play(12, |seed| share_with_much_jitter(3, seed));
     shares.assert_all_but(3, |&share| share >= SHARE_MIN);
     shares.assert_all(|&share| share > 0.25);
+}
+
+/// Known issue. Most seeds miss.
+#[test]
+#[should_panic(expected = "only a share of")]
+fn and_five_such_links() {
+    for seed in 1..=12 {
+        let share = share_with_much_jitter(4, seed);
+        assert!(share >= SHARE_MIN, "only a share of {share:.2} was saved on seed {seed}");
+    }
 }
 
 #[test]

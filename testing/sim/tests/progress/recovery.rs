@@ -4,6 +4,7 @@ use rand::Rng;
 use rayon::prelude::*;
 use scree_base::NodeId;
 use scree_faults::{Attack, Disk, Fault, Links, Unsynced};
+use scree_sim::Links::{Auto, Model};
 use scree_sim::{MeshEndpoints, Simulation};
 
 use super::{Case, through};
@@ -34,7 +35,7 @@ fn a_backlog_is_worked_off_on_cores_that_other_work_crowds() {
 }
 
 /// From the second second on, each stands still for up to half a second and then runs for 4 ms. It offers 10,000.
-fn unsaved_among_nodes_that_hardly_run(seed: u64, ends_too: bool) -> u64 {
+fn unsaved_among_nodes_that_hardly_run(seed: u64, ends_too: bool, links: scree_sim::Links) -> u64 {
     let mut case = Case::new(2.0, 40.0).offer(1.0);
     let ends = [NodeId::SENDER, NodeId::RECEIVER].into_iter().filter(|_| ends_too);
     for node in case.layers(1, 2).concat().into_iter().chain(ends) {
@@ -45,7 +46,7 @@ fn unsaved_among_nodes_that_hardly_run(seed: u64, ends_too: bool) -> u64 {
             at = until + 0.004;
         }
     }
-    case.options.seed = seed;
+    (case.options.seed, case.options.links) = (seed, links);
     let mut simulation = case.simulation::<MeshEndpoints>();
     simulation.run_until(40.0);
     assert_eq!(simulation.figures().violations, [""; 0], "seed {seed}");
@@ -55,8 +56,14 @@ fn unsaved_among_nodes_that_hardly_run(seed: u64, ends_too: bool) -> u64 {
 #[test]
 fn a_stream_keeps_up_although_its_nodes_hardly_ever_run() {
     let keeps_up = |&unsaved: &u64| unsaved < 1000;
-    Draws::play(24, |seed| unsaved_among_nodes_that_hardly_run(seed, false)).assert_all_but(3, keeps_up);
-    Draws::play(3, |seed| unsaved_among_nodes_that_hardly_run(seed, true)).assert_all(keeps_up);
+    Draws::play(24, |seed| unsaved_among_nodes_that_hardly_run(seed, false, Model)).assert_all_but(3, keeps_up);
+    Draws::play(3, |seed| unsaved_among_nodes_that_hardly_run(seed, true, Model)).assert_all(keeps_up);
+}
+
+/// The misses above are the model's, where no call is answered that has come while its callee stood still.
+#[test]
+fn over_the_real_transports_it_does_on_every_seed() {
+    Draws::play(100, |seed| unsaved_among_nodes_that_hardly_run(seed, false, Auto)).assert_all(|&it| it < 1000);
 }
 
 /// From the fifth second on, the relays stand still together for 0.4 s in every 0.5, as on a core that is full.
