@@ -15,7 +15,7 @@ use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier}
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{CertificateError, RootCertStore, ServerConfig};
 use x509_parser::oid_registry as oids;
-use x509_parser::prelude::{GeneralName, X509Certificate};
+use x509_parser::prelude::{GeneralName, X509Certificate, X509Error};
 
 use super::forms;
 use super::revocation::Revoking;
@@ -129,26 +129,32 @@ fn lock(trust: &Mutex<Trust>) -> MutexGuard<'_, Trust> {
 impl Trust {
     fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
-        let unrevoked = self.authorities.iter().filter(|it| !self.is_under_revoked(it));
+        let unrevoked = self.authorities.iter().filter(|it| !self.is_under_revoked(it, LINE_MAX));
         self.anchors = unrevoked.map(|it| (it.clone(), self.last_second(it, LINE_MAX))).collect();
     }
 
     /// An authority expires with its issuer, which `client_ca` may list both as it was and as it has been renewed.
     fn last_second(&self, authority: &CertificateDer<'static>, depth: usize) -> u64 {
         let Ok(own) = parse(authority) else { return 0 };
-        let is_issuer = |der: &&CertificateDer| parse(der).is_ok_and(|it| it.subject() == own.issuer());
-        let issuers = self.authorities.iter().filter(|_| depth > 0 && own.issuer() != own.subject()).filter(is_issuer);
+        let issuers = self.issuers_of(authority).filter(|_| depth > 0);
         issuers.map(|it| self.last_second(it, depth - 1)).max().unwrap_or(u64::MAX).min(expiry(&own).unix_s)
     }
 
     /// `client_ca` may list an intermediate authority beside its root.
-    fn is_under_revoked(&self, authority: &CertificateDer<'static>) -> bool {
-        let issuer_of = |der: &&CertificateDer<'static>| {
-            let issued = parse(der).ok().filter(|it| it.issuer() != it.subject())?;
-            self.authorities.iter().find(|it| parse(it).is_ok_and(|it| it.subject() == issued.issuer()))
-        };
-        let mut line = std::iter::successors(Some(authority), issuer_of).take(self.authorities.len());
-        line.any(|it| self.check_unrevoked(it).is_err())
+    fn is_under_revoked(&self, authority: &CertificateDer<'static>, depth: usize) -> bool {
+        self.check_unrevoked(authority).is_err()
+            || depth > 0 && self.issuers_of(authority).any(|it| self.is_under_revoked(it, depth - 1))
+    }
+
+    /// A name alone does not tell, since an authority keeps it when it changes its key. A root has no issuer.
+    fn issuers_of(&self, authority: &CertificateDer<'static>) -> impl Iterator<Item = &CertificateDer<'static>> {
+        let own = parse(authority).ok().filter(|it| it.issuer() != it.subject());
+        self.authorities.iter().filter(move |der| {
+            own.as_ref().zip(parse(der).ok()).is_some_and(|(own, other)| {
+                other.subject() == own.issuer()
+                    && own.verify_signature(Some(other.public_key())) != Err(X509Error::SignatureVerificationError)
+            })
+        })
     }
 
     /// For a chain that would pass if no authority had expired, and nothing were revoked.

@@ -69,6 +69,32 @@ fn an_authority_that_has_expired_admits_nobody_new_whatever_client_ca_lists() {
 }
 
 #[test]
+fn a_root_that_is_revoked_or_has_expired_takes_its_own_branch_along_and_not_its_namesakes() {
+    let params = |name: &str, last_year| {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = if name == "client" { IsCa::NoCa } else { IsCa::Ca(BasicConstraints::Unconstrained) };
+        params.not_after = rcgen::date_time_ymd(last_year, 1, 1);
+        params
+    };
+    let line = |last_year| {
+        let key = || KeyPair::generate().unwrap();
+        let root = CertifiedIssuer::self_signed(params("root", last_year), key()).unwrap();
+        let branch = CertifiedIssuer::signed_by(params("branch", 4000), key(), &root).unwrap();
+        let client = params("client", 4000).signed_by(&key(), &branch).unwrap();
+        let credential = Credential::new(&[client.der().clone(), branch.der().clone()]).unwrap();
+        (root.pem() + &branch.pem(), policy::fingerprint(root.der()), credential)
+    };
+    let (_dir, config, _) = chain();
+    let (new, revoked, expired) = (line(4000), line(4000), line(2000));
+    for listed in [[&new, &revoked, &expired], [&revoked, &expired, &new]] {
+        std::fs::write(&config.client_ca, String::from_iter(listed.map(|it| &*it.0))).unwrap();
+        let policy = Policy::load(&TlsConfig { revoked: vec![revoked.1.clone()], ..config.clone() }).unwrap();
+        assert_eq!([&new, &revoked, &expired].map(|it| policy.check(&it.2).is_ok()), [true, false, false]);
+    }
+}
+
+#[test]
 fn a_fingerprint_revokes_a_certificate_in_both_forms_of_its_signature() {
     for algorithm in [&rcgen::PKCS_ECDSA_P256_SHA256, &rcgen::PKCS_ECDSA_P384_SHA384] {
         let (_dir, config, chain) = chain_of(algorithm);

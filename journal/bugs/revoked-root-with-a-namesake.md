@@ -1,0 +1,13 @@
+# A revoked root's clients stayed in beside a new root of the same name
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** `client_ca` listed a new root, the old one of the same subject, and the old intermediate. With the old root revoked, a client under that intermediate still submitted.
+
+**Cause.** An authority's issuer was taken to be the first certificate with the issuer's name. Expiry took the latest of that name.
+
+**Fix.** One function finds the issuers for both, by their signatures. A signature of a kind that cannot be checked counts by its name.
+
+**Test.** `a_root_that_is_revoked_or_has_expired_takes_its_own_branch_along_and_not_its_namesakes` in `crates/endpoint/src/access/tests.rs`.
+
+**Cost.** A few signature checks at each reload. Revoking one certificate of a renewed root now shuts out its listed intermediates in whichever order the two stand.
