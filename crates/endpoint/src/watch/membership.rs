@@ -44,11 +44,11 @@ impl<R: Role> Watch<R> {
         self.samples().survey.as_deref().is_some_and(is_heard)
     }
 
-    /// One that has caught up goes on alone, as in a planned growth.
+    /// One that has caught up goes on alone, as in a planned growth, and so holds this end's only copy.
     fn awaited_restart(&self) -> Option<Finding> {
         let words = "This end has become a group, which this machine joins only at its next start. Restart it.";
-        let is_left_out = self.papers.awaits_restart() && !self.lead.borrow().is_running;
-        is_left_out.then(|| critical("restart_needed", words.to_owned()))
+        let finding = if self.lead.borrow().is_running { warning } else { critical };
+        self.papers.awaits_restart().then(|| finding("restart_needed", words.to_owned()))
     }
 
     fn unproven(&self) -> Option<Finding> {

@@ -69,6 +69,20 @@ fn a_machine_that_is_restored_from_before_the_growth_asks_for_its_restart() {
     site.await_ok();
 }
 
+#[test]
+fn neither_ends_status_is_good_while_the_original_machine_still_runs_alone() {
+    let (mut site, end @ [first, ..]) = (prepare(1), ENDS[1]);
+    site.start();
+    site.await_ok();
+    bring_two(&mut site, end, 1);
+    for (node, reason) in [(first, "restart_needed"), ("sender", "far_end_unwell")] {
+        wait_until(reason, || {
+            let status = site.mesh.run(&format!("status --json {}", site.mesh.at(&[node])), "");
+            !status.status.success() && String::from_utf8_lossy(&status.stdout).contains(reason)
+        });
+    }
+}
+
 /// As soon as the status is good, all the machines that were there before lose their disks.
 fn grow(members: usize) {
     let mut site = prepare(members);
@@ -91,6 +105,13 @@ fn prepare(members: usize) -> Site {
 }
 
 fn add_two(site: &mut Site, end: [&'static str; 5], members: usize) {
+    bring_two(site, end, members);
+    end[..members].iter().for_each(|node| site.stop(node));
+    end[..members].iter().for_each(|node| site.mesh.spawn(node));
+    site.await_ok();
+}
+
+fn bring_two(site: &mut Site, end: [&'static str; 5], members: usize) {
     let (old, new) = end[..members + 2].split_at(members);
     let addresses = |nodes: &[&str], ports| nodes.iter().map(|it| above(site.mesh.config(it).listen, ports)).join(",");
     let (listens, peers) = (addresses(new, 0), addresses(if members == 1 { &end[..3] } else { new }, 50));
@@ -103,7 +124,4 @@ fn add_two(site: &mut Site, end: [&'static str; 5], members: usize) {
         site.mesh.spawn(member);
     }
     site.publish_at(old);
-    old.iter().for_each(|node| site.stop(node));
-    old.iter().for_each(|node| site.mesh.spawn(node));
-    site.await_ok();
 }
