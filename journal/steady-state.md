@@ -135,6 +135,7 @@ This is one run of ced0be23 on `corvane`, seed 86501, for 600 s. The sites, thei
 | 100 machines | 35,233 a second, 18,842 | 40,000, 1,200 | [Missed](hundred-machines.md#the-hypotheses-in-turn-on-one-set-of-machines), before these changes | A robbed sender, and waits for the relays' cores |
 
 The rows of long links, producers, threads, top rate and attacks are single runs of ced0be23 on 32 quiet cores, on seeds 86701 to 86706, and not in turn with 2c3666fd.
-**The three attacks are worse than 2c3666fd's shorter runs,** and only a pair of equal length can say whether that is the length or the code.
+The three attacks are worse than 2c3666fd's shorter runs, and for `bait` that is the length. Over 100 s, in turn on seeds 87101 to 87103, 2c3666fd had 210, 194 and 179, and 218ece08 had 133, 239 and 163,
+on 11.9 to 12.7 cores against 10.9 to 11.4. Both were built with thin LTO.
 
 Nobody else has attacked the repeats, the mesh thread's changes or the second sealing thread. The simulators' tests pass with them.
