@@ -175,6 +175,10 @@ A bug is fixed unless it is [listed above](#open).
 - [Neighbours held a start for one wait after another](neighbours-hold-a-start-in-turns.md)
 - [A producer that retried slowly never got into a full window](slow-retrier-starves-in-the-line.md)
 - [A stall at the end of flooding's turn added to the next turn's](a-stall-outlasts-floodings-turn.md)
+- [`Describe` named an end short of what had been read](describe-names-too-short-an-end.md)
+- [A read from "now" replayed old commands](now-drifts-back-to-the-receivers-start.md)
+- [The status was 0 while a growing receiver still ran alone on the only copy](growth-hides-the-only-copy.md)
+- [A revoked root's clients stayed in beside a new root of the same name](revoked-root-with-a-namesake.md)
 - [`add-stream.yml` stopped halfway at a group that had grown](add-stream-fails-at-a-grown-group.md)
 - [`stream adopt` gave the receiver the sender's retention](adopt-gives-the-receiver-the-senders-retention.md)
 - [Messages were pruned up to some seconds early](ages-run-ahead-by-seconds.md)

@@ -14,7 +14,7 @@ The end was taken once the sender had answered, and the backlog came with that a
 ## Fix
 
 The receiver answers [as of the reader's beginning](../readers-starts.md#as-of-the-readers-beginning), or refuses.
-A start at a time goes no further either. An independent test showed that one whose time was yet to come skipped the backlog, which it gets without an outage.
+`Describe` [may name a later end](describe-names-too-short-an-end.md). A start at a time goes no further than "now". An independent test showed that one whose time was yet to come skipped the backlog, which it gets without an outage.
 
 ## Test
 

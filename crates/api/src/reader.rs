@@ -15,7 +15,7 @@ use crate::lease::{Lease, generation_of, is_fenced};
 use crate::reader_client::ReaderClient;
 use crate::reply::{is_transient, root_cause};
 use crate::silence::{self, Silence};
-use crate::start::{Locator, Start};
+use crate::start::Locator;
 use crate::v1::{
     ConfirmRequest, DescribeResponse, Heartbeat, LocateRequest, LocateResponse, Message, PollRequest, ReadRequest,
     ReadResponse,
@@ -477,19 +477,14 @@ impl Feed {
     }
 }
 
-/// Where the stream begins, and where it ended at this call. Waits out any outage, also the sender's.
+/// Where the stream begins, and an end beyond which nothing was saved or read before this call. Waits out any outage,
+/// also the sender's, and may then name a later end. So begin a read with [`Start::Now`](crate::Start), and not behind this.
 pub async fn describe(channel: impl Into<Channel>) -> Result<DescribeResponse, Status> {
-    let channel: Channel = channel.into();
-    let client = ReaderClient::new(channel.clone());
-    let (described, now) =
-        tokio::join!(insist(|| async { client.clone().describe().await }), locate(channel, Start::Now));
-    // A repeated `Describe` is as of the repeat.
-    let (described, next) = (described?, now.map_or(u64::MAX, |now| now.from_position.max(1)));
-    let (first_position, end_position) = (described.first_position.min(next), described.end_position.min(next - 1));
-    Ok(DescribeResponse { first_position, end_position, ..described })
+    let client = ReaderClient::new(channel.into());
+    insist(|| async { client.clone().describe().await }).await
 }
 
-/// Where a [`Start`] is, as of this call. Waits out any outage, also the sender's.
+/// Where a [`Start`](crate::Start) is, as of this call. Waits out any outage, also the sender's.
 pub async fn locate(channel: impl Into<Channel>, start: impl Into<LocateRequest>) -> Result<LocateResponse, Status> {
     locate_with(Locator::new(ReaderClient::new(channel.into()), start.into())).await.1
 }

@@ -103,12 +103,14 @@ pub async fn stamp(service: &Service, rights: &Rights, beginning: Beginning) -> 
     Ok(Location { stamp: Some(beginning.past(&Call::begin(service).await?)?.stamp), ..Location::default() })
 }
 
-/// As they were at this call, or else later. It waits until the sender has shown that the stream went no further.
+/// As they were at this call, or else later: a receiver that is catching up may lack what readers have had. It waits
+/// until the sender has shown that the stream went no further.
 pub async fn kept_positions(service: &Service, rights: &Rights) -> Result<RangeInclusive<u64>, CallError> {
     rights.require(Right::Read)?;
-    let (beginning, call) = (Beginning::ago(Duration::ZERO, None), Call::begin(service).await?);
+    let call = Call::begin(service).await?;
+    let at_call = Some(call.subscribe()?.0.borrow().clone()).filter(|it| it.caught_up);
     let (horizon, _) = settle(&call, Start::Now, false).await?;
-    let end = beginning.end(&call, &horizon).await?.unwrap_or(horizon.through);
+    let end = at_call.map_or(horizon.through, |it| it.through.min(horizon.through));
     Ok(horizon.first_kept().min(end + 1)..=end)
 }
 
