@@ -38,7 +38,14 @@ impl Topology {
         })
     }
 
-    /// Relays and both endpoints.
+    /// The relays that the mesh has. One that was removed keeps its number, and has no links.
+    pub fn linked_relays(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let mut is_linked = vec![false; self.node_count()];
+        self.links.iter().flat_map(|&(a, b)| [a, b]).for_each(|node| is_linked[node.index()] = true);
+        self.nodes().filter(move |node| node.is_relay() && is_linked[node.index()])
+    }
+
+    /// For tables by [`NodeId::index`]: both endpoints, and every relay that there has ever been.
     pub fn node_count(&self) -> usize {
         self.relays as usize + 2
     }

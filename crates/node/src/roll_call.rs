@@ -1,6 +1,5 @@
 //! Whom an endpoint names in its roll calls.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -29,8 +28,7 @@ pub fn end_members(charter: &Charter) -> impl Iterator<Item = NodeId> {
 
 /// Of the ends' members, and then of all relays that have links.
 pub fn names(charter: &Charter) -> Vec<Name> {
-    let links = charter.topology.iter().flat_map(|topology| &topology.links);
-    let relays: BTreeSet<_> = links.flat_map(|&(a, b)| [a, b]).filter(|node| node.is_relay()).collect();
+    let relays = charter.topology.iter().flat_map(|topology| topology.linked_relays());
     end_members(charter).chain(relays).flat_map(|node| names_of(charter, node)).collect()
 }
 

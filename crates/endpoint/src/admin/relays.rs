@@ -70,11 +70,13 @@ impl<R: Role> Admin<R> {
     pub(super) async fn layout(State(admin): State<Arc<Self>>) -> Result<Json<Layout>, Failure> {
         let (charter, mut known) = (admin.papers.charter(), admin.places.lock().await);
         known.take_if(|(serial, _)| *serial != charter.edition.serial);
-        let find = || Places::find(charter.topology.as_ref().expect("an endpoint's charter has the topology"));
+        let topology = charter.topology.as_ref().expect("an endpoint's charter has the topology");
+        let find = || Places::find(topology);
         let (_, Places(places)) =
             known.get_or_insert_with(|| (charter.edition.serial, tokio::task::block_in_place(find)));
         let place = |&RelaySurvey { relay, .. }: &RelaySurvey| (relay, places.get(relay.index()).copied().flatten());
-        let (relays, places) = (places.len() - 2, BTreeMap::from_iter(admin.survey()?.relays.iter().map(place)));
+        let places = BTreeMap::from_iter(admin.survey()?.relays.iter().map(place));
+        let relays = topology.linked_relays().count();
         Ok(Json(Layout { relays, labels: admin.papers.labels().only(places.keys().copied()), places }))
     }
 

@@ -10,7 +10,7 @@ use crate::mode::{Confines, Layer, Width, is_vast};
 impl MeshEndpoint {
     /// Call it before `layer` sends. A turn that begins takes in the paths that have worked.
     pub(super) fn confine(&mut self, now: Instant, layer: Layer) {
-        let width = self.fallback.arbiter.width(self.topology().relays as usize);
+        let width = self.fallback.arbiter.width(self.shape.relays);
         self.router.confine(width != Width::Whole);
         self.fallback.round_trip.is_confined = width != Width::Whole;
         if layer == Layer::Fast {
@@ -52,7 +52,7 @@ impl MeshEndpoint {
 
     /// Whether relays are to dial nobody for this node's beacons. Those of the fast router only tell of an end.
     pub(super) fn is_confined(&self) -> bool {
-        self.fallback.confines.is_some() || self.layer() == Layer::Fast && is_vast(self.topology().relays as usize)
+        self.fallback.confines.is_some() || self.layer() == Layer::Fast && is_vast(self.shape.relays)
     }
 
     /// Where the scheduled mode may send.

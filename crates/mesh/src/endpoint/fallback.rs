@@ -108,8 +108,8 @@ impl MeshEndpoint {
         if self.is_routing() {
             self.fallback.round_trip.handle_wait(TICK);
         }
-        let (is_active, has_choice) = (self.is_active(), self.settings.flooding && self.has_choice_of_paths());
-        let is_chain = self.settings.flooding && self.is_chain();
+        let (is_active, has_choice) = (self.is_active(), self.settings.flooding && self.shape.has_choice_of_paths);
+        let is_chain = self.settings.flooding && self.shape.is_chain;
         let Fallback { arbiter, rate_classes, confines, active_since, informed_as_of, round_trip, absence, .. } =
             &mut self.fallback;
         *active_since = if is_active { *active_since } else { now };
@@ -307,16 +307,6 @@ impl MeshEndpoint {
         } else {
             Need::News
         }
-    }
-
-    /// A mesh without a loop has one path, from which nobody can lead the scheduled mode away.
-    fn has_choice_of_paths(&self) -> bool {
-        self.topology().links.len() >= self.topology().node_count()
-    }
-
-    fn is_chain(&self) -> bool {
-        let is_in_row = |(node, links): (NodeId, Vec<_>)| links.len() <= 1 + usize::from(node.is_relay());
-        !self.has_choice_of_paths() && self.topology().nodes().zip(self.topology().neighbours()).all(is_in_row)
     }
 
     fn due_layer(&self) -> Layer {

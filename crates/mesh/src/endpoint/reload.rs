@@ -4,6 +4,7 @@ use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 
 use super::MeshEndpoint;
 use super::auditor::Auditor;
+use super::shape::Shape;
 
 impl MeshEndpoint {
     pub fn charter(&self) -> &Verified<Charter> {
@@ -21,6 +22,7 @@ impl MeshEndpoint {
         }
         if !earlier.has_same_topology(&self.slide.charter) {
             let topology = self.slide.charter.topology.clone().expect("an endpoint's charter has the topology");
+            self.shape = Shape::of(&topology);
             self.redraw_confines();
             self.abandon_flights();
             self.router.reload(&topology);

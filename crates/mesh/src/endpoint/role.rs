@@ -104,7 +104,7 @@ impl MeshEndpoint {
         (self.presence, self.fallback) = (Presence::new(now, incarnation), Fallback::in_term(now, term));
         let (Routes { router, exclusions, ticket, sweep }, imported_at) = std::mem::take(&mut self.routes);
         self.ticket = ticket;
-        if is_vast(self.topology().relays as usize) {
+        if is_vast(self.shape.relays) {
             self.fallback.arbiter.inherit(now, sweep);
         }
         self.router.import(now, &router, now - imported_at);

@@ -19,6 +19,8 @@ pub struct Topology {
     neighbours: Vec<Vec<NodeId>>,
     /// The fewest links to each endpoint, over relays alone.
     hops: [Vec<u16>; 2],
+    /// The ends, and the relays that the mesh has.
+    node_count: usize,
     link_count: usize,
     /// What a flood through all of it costs.
     pub flood_frames: f64,
@@ -50,6 +52,7 @@ impl Topology {
         Topology {
             ends,
             hops: ends.map(|end| count_hops(&neighbours, end)),
+            node_count: ends.len() + topology.linked_relays().count(),
             link_count: topology.links.len(),
             flood_frames: neighbours.iter().map(|peers| peers.len().min(FLOOD_LINKS_MAX) as f64).sum(),
             neighbours,
@@ -59,7 +62,7 @@ impl Topology {
     }
 
     pub fn is_vast(&self) -> bool {
-        self.neighbours.len() > WORKING_NODES_MAX
+        self.node_count > WORKING_NODES_MAX
     }
 
     /// A dense one can be, too.
@@ -95,7 +98,7 @@ impl Topology {
                 self.walk(&mut draft, (relay, peer), GOAL, rng);
             }
         }
-        let choices = (self.neighbours.len() / NODES_PER_CHOICE).clamp(1, WALK_CHOICES_MAX);
+        let choices = (self.node_count / NODES_PER_CHOICE).clamp(1, WALK_CHOICES_MAX);
         for walk in 0..WORKING_NODES_MAX {
             let from = draft.nodes[(rng.random::<f64>().powi(3) * draft.nodes.len() as f64) as usize];
             let (side, choices) = (walk % 2, if rng.random_bool(BLIND_WALKS) { 1 } else { choices });
@@ -187,4 +190,16 @@ fn count_hops(neighbours: &[Vec<NodeId>], end: NodeId) -> Vec<u16> {
         }
     }
     hops
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn removed_relays_make_no_mesh_large() {
+        let ends = [NodeId::SENDER, NodeId::RECEIVER];
+        let links = ends.map(|end| (end, NodeId::relay(0))).into();
+        assert!(!Topology::new(&scree_base::Topology { relays: 5000, links }, ends).is_large());
+    }
 }

@@ -56,7 +56,9 @@ pub struct Checkup {
     paths: Paths,
     round: u64,
     credit: f64,
-    /// By [`NodeId::index`]. The ends' are not used.
+    /// The relays that the mesh has, in order.
+    linked: Vec<NodeId>,
+    /// By [`NodeId::index`]. Only theirs are used.
     relays: Vec<Relay>,
     /// The providers, and from `first_region` on the regions. Relays without a name for one share a nameless group.
     groups: Vec<Group>,
@@ -103,10 +105,11 @@ struct News {
 impl Checkup {
     pub fn new(topology: &Topology, labels: &Labels, seed: u64) -> Checkup {
         let (mut relays, mut groups, mut first_region) = (vec![Relay::default(); topology.node_count()], Vec::new(), 0);
+        let linked = topology.linked_relays().collect_vec();
         for kind in 0..2 {
             let mut numbers = BTreeMap::new();
             first_region = groups.len();
-            for relay in topology.nodes().filter(|node| node.is_relay()) {
+            for &relay in &linked {
                 let name = labels.0.get(&relay).map_or("", |label| [&label.provider, &label.region][kind]);
                 let number = *numbers.entry(Label::fold(name)).or_insert(groups.len());
                 if number == groups.len() {
@@ -120,23 +123,25 @@ impl Checkup {
         let (rng, paths) = (ChaCha8Rng::seed_from_u64(seed), Paths::new(topology));
         let (checks, doubts, repeat, overview) = Default::default();
         let credit = RESERVE + SPARE_MAX;
-        Checkup { rng, paths, round: 0, credit, relays, groups, first_region, checks, doubts, repeat, overview }
+        Checkup { rng, paths, round: 0, credit, linked, relays, groups, first_region, checks, doubts, repeat, overview }
     }
 
     /// `suspected` are the relays that the stream's own rare losses point to.
     pub fn handle_round(&mut self, sightings: Sightings, suspected: &[NodeId]) {
-        let (Sightings { checks, heard, convicted }, count) = (sightings, self.relays.len());
+        let Sightings { checks, mut heard, convicted } = sightings;
         self.round += 1;
         self.checks.retain(|(round, _)| round + LONG_ROUNDS > self.round);
         // The topology may have changed under the others.
-        let checks = checks.into_iter().filter(|check| check.path.iter().all(|node| node.index() < count));
+        let is_linked = |node: &NodeId| self.linked.binary_search(node).is_ok();
+        let checks = checks.into_iter().filter(|check| check.path.iter().all(|it| !it.is_relay() || is_linked(it)));
+        heard.retain(is_linked);
         let old_count = self.checks.len();
         self.checks.extend(checks.map(|check| (self.round, check)));
         let crossings = self.crossings();
         for (index, crossings) in crossings.iter().enumerate().skip(old_count) {
             self.handle_check(self.checks[index].1.clone(), crossings);
         }
-        heard.into_iter().filter(|it| it.is_relay() && it.index() < count).for_each(|relay| self.handle_heard(relay));
+        heard.into_iter().for_each(|relay| self.handle_heard(relay));
         self.judge(&crossings, suspected, &convicted);
     }
 
@@ -259,7 +264,7 @@ impl Checkup {
         let is_explained = |it: &Suspect| matches!(*it, Suspect::Node(node) if self.relays[node.index()].news.is_down);
         let peers = |suspect| match suspect {
             Suspect::Group(_) => self.groups.len(),
-            Suspect::Node(node) if node.is_relay() => self.relays.len(),
+            Suspect::Node(node) if node.is_relay() => self.linked.len() + 2,
             Suspect::Node(_) => 2,
         };
         // One machine that is late may only be waiting for a core, as all do now and then.
@@ -302,12 +307,12 @@ impl Checkup {
             group.news.is_down |= group.missing.len() >= SAMPLE_RELAYS.min(three_quarters(group.relays.len()))
                 && group.missing.iter().any(|relay| self.relays[relay.index()].news.is_down);
         }
-        for (index, relay) in self.relays.iter_mut().enumerate() {
-            let node = NodeId::from_index(index);
+        for &node in &self.linked {
+            let relay = &mut self.relays[node.index()];
             relay.state = match () {
                 _ if convicted.contains(&node) => State::Convicted,
                 _ if relay.news.is_down => State::Down,
-                _ if node.is_relay() && relay.groups.iter().any(|&it| self.groups[it].news.is_down) => State::Down,
+                _ if relay.groups.iter().any(|&it| self.groups[it].news.is_down) => State::Down,
                 _ if failing.contains(&node) || suspected.contains(&node) => State::Degraded,
                 _ if relay.groups.iter().any(|&it| self.groups[it].news.unanswered >= UNANSWERED_MAX) => State::Unknown,
                 _ if relay.news.heard_in > 0 && relay.misses < MISSES_MIN => State::Up,
@@ -334,8 +339,7 @@ impl Checkup {
         let worst = |numbers: std::ops::Range<usize>| {
             numbers.filter_map(row).sorted_by_key(|row| Reverse(row.rank())).take(LISTED_MAX).collect()
         };
-        let relays = (0..self.relays.len()).map(NodeId::from_index).filter(|node| node.is_relay());
-        let rows = relays.map(|relay| RelayRow { relay, state: self.state(relay) });
+        let rows = self.linked.iter().map(|&relay| RelayRow { relay, state: self.state(relay) });
         let troubled = rows.clone().filter(|row| row.state.is_trouble());
         Overview {
             relays: rows.map(|row| row.state).collect(),

@@ -45,6 +45,19 @@ impl World {
         World { checkup: Checkup::new(&Topology { relays, links }, &labels, seed), rng, load, convicted, due, sent }
     }
 
+    /// Relays at these providers. The first so many link the two ends, and the others have been removed.
+    fn abreast(providers: &[usize], linked: u32, load: f64, seed: u64) -> World {
+        let links = (0..linked).map(NodeId::relay).flat_map(|it| [(NodeId::SENDER, it), (it, NodeId::RECEIVER)]);
+        let label = |(relay, provider): (NodeId, _)| {
+            (relay, Label { name: relay.to_string(), region: String::new(), provider: format!("p{provider}") })
+        };
+        let labels = Labels((0..).map(NodeId::relay).zip(providers).map(label).collect());
+        let topology = Topology { relays: providers.len() as u32, links: links.collect() };
+        let mut world = World { checkup: Checkup::new(&topology, &labels, seed), ..World::new(LAYERS, load, seed) };
+        assert_eq!(world.run(15, |_, _| Fate::Passed), BTreeSet::new());
+        world
+    }
+
     /// `fate` is given a link and a random number. Returns the providers and regions that were ever in trouble.
     fn run(&mut self, rounds: u64, fate: impl Fn([NodeId; 2], f64) -> Fate) -> BTreeSet<String> {
         let mut named = BTreeSet::new();
@@ -198,4 +211,12 @@ fn an_idle_stream_pays_the_same_for_any_mesh_and_any_trouble() {
         world.run(500, |_, luck| if luck < 0.3 { Fate::Lost } else { Fate::Passed });
         assert!((250..=540).contains(&world.sent), "{}", world.sent);
     }
+}
+
+#[test]
+fn removed_relays_are_not_counted_and_hide_no_dark_provider() {
+    let mut world = World::abreast(&[0, 0, 0, 0, 7, 7, 7, 7, 7, 7], 8, FLOWING, 0);
+    assert_eq!((world.checkup.overview().relays.up, world.checkup.overview().relays.total()), (8, 8));
+    world.run(20, |link, _| if link.iter().any(|it| it.index() >= 6) { Fate::Lost } else { Fate::Passed });
+    assert_eq!(world.worst(), ("p7", State::Down));
 }

@@ -34,7 +34,7 @@ pub fn strength(topology: &Topology, labels: &Labels) -> Result<String> {
 fn advice(topology: &Topology) -> Option<String> {
     let count = |end| topology.links.iter().filter(|&&(a, b)| a == end || b == end).count();
     let fewest = count(NodeId::SENDER).min(count(NodeId::RECEIVER));
-    (topology.node_count() > WORKING_NODES_MAX && fewest < END_LINKS_MAX).then(|| {
+    (topology.linked_relays().count() + 2 > WORKING_NODES_MAX && fewest < END_LINKS_MAX).then(|| {
         format!(
             "advice: an end has only {fewest} neighbours. Give each {END_LINKS_MAX}, on as many machines as you can"
         )

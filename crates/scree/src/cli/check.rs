@@ -178,5 +178,5 @@ fn show_members(members: usize) -> Result<()> {
 }
 
 fn check_topology(topology: &Topology, labels: &Labels) -> Result<()> {
-    outln!("relays: {}\n{}", topology.relays, strength(topology, labels)?)
+    outln!("relays: {}\n{}", topology.linked_relays().count(), strength(topology, labels)?)
 }
