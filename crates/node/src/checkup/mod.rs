@@ -46,6 +46,9 @@ const SAMPLE_RELAYS: usize = 8;
 const UNANSWERED_MAX: u8 = 8;
 /// A crossing is late if it takes this much more than twice the link's best. Repairing a lost datagram does.
 const LATENESS: Duration = Duration::from_millis(5);
+/// A loss tells only beside checks that pass, and an idle stream has few others. So while over one crossing
+/// in so many is lost, one in so many checks that follow a loss up takes a sound relay instead.
+const CHECKS_PER_WITNESS: usize = 3;
 const DOUBTS_MAX: usize = 2 * CHECKS_MAX;
 /// Of groups, and of a group's relays, among which the one with the oldest news is checked.
 const CANDIDATES_MAX: usize = 64;
@@ -69,6 +72,8 @@ pub struct Checkup {
     doubts: VecDeque<(NodeId, bool)>,
     /// A path that is to be taken again, since one time tells nothing of what its links usually take.
     repeat: Option<Vec<NodeId>>,
+    /// Checks that have followed a loss up, while there were too few others to compare them with.
+    lopsided_checks: Option<usize>,
     overview: Overview,
 }
 
@@ -121,9 +126,23 @@ impl Checkup {
             }
         }
         let (rng, paths) = (ChaCha8Rng::seed_from_u64(seed), Paths::new(topology));
-        let (checks, doubts, repeat, overview) = Default::default();
+        let (checks, doubts, repeat, lopsided_checks, overview) = Default::default();
         let credit = RESERVE + SPARE_MAX;
-        Checkup { rng, paths, round: 0, credit, linked, relays, groups, first_region, checks, doubts, repeat, overview }
+        Checkup {
+            rng,
+            paths,
+            round: 0,
+            credit,
+            linked,
+            relays,
+            groups,
+            first_region,
+            checks,
+            doubts,
+            repeat,
+            lopsided_checks,
+            overview,
+        }
     }
 
     /// `suspected` are the relays that the stream's own rare losses point to.
@@ -142,6 +161,10 @@ impl Checkup {
             self.handle_check(self.checks[index].1.clone(), crossings);
         }
         heard.into_iter().for_each(|relay| self.handle_heard(relay));
+        let recent = self.checks.iter().zip(&crossings).filter(|((round, _), _)| round + PERIOD_ROUNDS > self.round);
+        let recent = recent.flat_map(|(_, crossings)| crossings).map(|crossing| crossing.fate == Fate::Lost);
+        let is_lopsided = CHECKS_PER_WITNESS * recent.clone().filter(|&is_lost| is_lost).count() > recent.count();
+        self.lopsided_checks = is_lopsided.then(|| self.lopsided_checks.unwrap_or(0));
         self.judge(&crossings, suspected, &convicted);
     }
 
@@ -155,7 +178,11 @@ impl Checkup {
             let floor = |is_lost| if is_lost { 0.0 } else { RESERVE / 2.0 };
             let doubt = self.doubts.iter().position(|&(_, is_lost)| self.credit >= 1.0 + floor(is_lost) && !is_routine);
             let path = match doubt.and_then(|index| self.doubts.remove(index)) {
-                Some((relay, _)) => self.path_over(relay),
+                Some((relay, is_lost)) => {
+                    let witness = if is_lost { self.poll_witness() } else { None };
+                    self.doubts.extend(witness.map(|_| (relay, is_lost)));
+                    self.path_over(witness.unwrap_or(relay))
+                }
                 None if self.credit >= 1.0 + RESERVE => self.repeat.take().or_else(|| {
                     self.repeat = self.stalest().and_then(|relay| self.path_over(relay));
                     self.repeat.clone()
@@ -358,6 +385,16 @@ impl Checkup {
         relays
             .copied()
             .min_by_key(|relay| (self.state(*relay) == State::Convicted, age(self.relays[relay.index()].news)))
+    }
+
+    /// The relay with the best news, if it is a witness's turn.
+    fn poll_witness(&mut self) -> Option<NodeId> {
+        let count = self.lopsided_checks.as_mut()?;
+        *count += 1;
+        count.is_multiple_of(CHECKS_PER_WITNESS).then_some(())?;
+        let sample = self.linked.choose_multiple(&mut self.rng, CANDIDATES_MAX).copied();
+        let sound = sample.filter(|&relay| self.state(relay) == State::Up && self.relays[relay.index()].misses == 0);
+        sound.max_by_key(|relay| self.relays[relay.index()].news.heard_in)
     }
 
     fn path_over(&mut self, node: NodeId) -> Option<Vec<NodeId>> {

@@ -14,6 +14,8 @@ struct World {
     rng: ChaCha8Rng,
     load: f64,
     convicted: BTreeSet<NodeId>,
+    /// The relay that the stream's own packets take.
+    in_use: Option<NodeId>,
     due: BTreeMap<u64, Vec<Check>>,
     sent: usize,
 }
@@ -41,8 +43,16 @@ impl World {
             (relay, Label { name: relay.to_string(), region, provider })
         };
         let labels = Labels((0..relays).map(NodeId::relay).map(label).collect());
-        let (convicted, due, sent) = Default::default();
-        World { checkup: Checkup::new(&Topology { relays, links }, &labels, seed), rng, load, convicted, due, sent }
+        let (convicted, in_use, due, sent) = Default::default();
+        World {
+            checkup: Checkup::new(&Topology { relays, links }, &labels, seed),
+            rng,
+            load,
+            convicted,
+            in_use,
+            due,
+            sent,
+        }
     }
 
     /// Relays at these providers. The first so many link the two ends, and the others have been removed.
@@ -73,7 +83,8 @@ impl World {
                 self.sent += 1;
             }
             let checks = self.due.remove(&self.checkup.round).unwrap_or_default();
-            let heard = checks.iter().flat_map(|check| &check.path[..=check.round_trips.len()]).copied().collect();
+            let heard = checks.iter().flat_map(|check| &check.path[..=check.round_trips.len()]);
+            let heard = heard.copied().chain(self.in_use).collect();
             self.checkup.handle_round(Sightings { checks, heard, convicted: self.convicted.clone() }, &[]);
             let Overview { providers, regions, .. } = self.checkup.overview();
             named.extend(providers.iter().filter(|it| it.state.is_trouble()).map(|it| it.name.clone()));
@@ -219,4 +230,16 @@ fn removed_relays_are_not_counted_and_hide_no_dark_provider() {
     assert_eq!((world.checkup.overview().relays.up, world.checkup.overview().relays.total()), (8, 8));
     world.run(20, |link, _| if link.iter().any(|it| it.index() >= 6) { Fate::Lost } else { Fate::Passed });
     assert_eq!(world.worst(), ("p7", State::Down));
+}
+
+#[test]
+fn an_idle_stream_names_a_dark_provider_or_relay_of_a_small_mesh() {
+    let meshes: [&[usize]; 4] = [&[0, 0, 0, 0, 7, 7, 7, 7], &[0, 0, 1, 1, 7, 7], &[0, 1, 7], &[0, 7]];
+    for (providers, seed) in itertools::iproduct!(meshes, 0..20) {
+        let mut world = World::abreast(providers, providers.len() as u32, 0.0, seed);
+        world.in_use = Some(NodeId::relay(0));
+        let is_dark = |node: &NodeId| node.is_relay() && providers[node.index() - 2] == 7;
+        let named = world.run(30, |link, _| if link.iter().any(is_dark) { Fate::Lost } else { Fate::Passed });
+        assert_eq!((world.worst(), named), (("p7", State::Down), ["p7".into()].into()), "{providers:?} {seed}");
+    }
 }
