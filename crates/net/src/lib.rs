@@ -24,7 +24,7 @@ pub use quic::batch::Batch;
 pub use quic::udp::{Datagrams, Remote, Udp};
 pub use runtime::apart::Apart;
 pub use runtime::event_loop::{Clock, EventLoop, Handle};
-pub use runtime::network::{Network, Transport};
+pub use runtime::network::{Inputs, Network, Transport};
 pub use runtime::system::{Simulated, System};
 pub use select::dual::Dual;
 pub use tcp::black_hole::{BlackHoles, Progress};

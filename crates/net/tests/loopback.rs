@@ -13,7 +13,7 @@ use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::limits::CONNECTION_BYTES_MAX;
 use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
 use scree_net::{
-    Batch, Cookie, Datagrams, Dual, EventLoop, Handle, Identity, Network, Preambles, Ready, Remote, SocketId, Tcp, Tls,
+    Apart, Batch, Cookie, Datagrams, Dual, EventLoop, Handle, Identity, Network, Preambles, Ready, Remote, SocketId, Tcp, Tls,
     TransportKind, Udp, Wire,
 };
 
@@ -217,6 +217,31 @@ fn a_caller_that_floods_an_unused_link_is_not_heard_until_a_packet_names_it_and_
         assert!(first == "honest" || !is_in_time, "over {transport:?}");
         hub.output(Output::Keep(hub.latest(SPOKE)));
         assert_eq!(BTreeSet::from([first, hub.next_frame(None).1]), ["honest", "late"].map(Bytes::from).into());
+    }
+}
+
+/// The connections' own thread reads on, and the machine may yet find packets among what that has read.
+#[test]
+fn a_caller_is_shed_only_once_the_machine_has_answered_its_frames() {
+    let star = Star::new(2);
+    let (is_muted, spoke) = (Arc::new(AtomicBool::new(false)), star.start(SPOKE));
+    let hub = Node::start(Apart(Jammable(star.tcp(&star.identity(HUB)), is_muted.clone())), star.identity(HUB));
+    spoke.output(Output::Dial(HUB));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(_)]));
+    let (resume, pause) = mpsc::channel::<()>();
+    let (paused, is_paused) = mpsc::channel();
+    hub.handle.call(move |_, _| _ = (paused.send(()), pause.recv()));
+    is_paused.recv().unwrap();
+    (0..600).for_each(|_| spoke.send(HUB, "x".into()));
+    while !spoke.has_sent_all() {}
+    std::thread::sleep(KERNEL_DELIVERY);
+    assert!(!is_muted.load(Relaxed));
+    drop(resume);
+    let deadline = std::time::Instant::now() + PATIENCE;
+    while !is_muted.load(Relaxed) {
+        assert!(std::time::Instant::now() < deadline, "a flooder is not shed");
+        (0..200).for_each(|_| spoke.send(HUB, "x".into()));
+        std::thread::sleep(Duration::from_millis(10));
     }
 }
 
@@ -733,7 +758,7 @@ impl Drop for Node {
     }
 }
 
-/// It hides loopback's huge MTU, and tells whether it has reset a socket.
+/// It hides loopback's huge MTU, and tells whether it has reset or muted a socket.
 struct Jammable(Tcp, Arc<AtomicBool>);
 
 thread_local! {
@@ -761,6 +786,10 @@ impl Wire for Jammable {
     fn reset(&mut self, socket: SocketId) {
         self.1.store(true, Relaxed);
         self.0.reset(socket);
+    }
+
+    fn set_muted(&mut self, _: SocketId, is_muted: bool) {
+        self.1.fetch_or(is_muted, Relaxed);
     }
 
     fn wait(&mut self, deadline: Option<std::time::Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {

@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use scree_base::RateLimit;
-use scree_mesh::limits::{INVITED_FRAMES_MAX, PING_GAP_MIN};
+use scree_mesh::limits::{INVITED_FRAMES_MAX, KEEP_TIME, PING_GAP_MIN};
 
 /// Pings, with room for floods and beacons beside them.
 const ON_A_CALL: RateLimit<Instant> =
@@ -16,6 +16,32 @@ const ON_A_CALL: RateLimit<Instant> =
 const ON_A_DIAL: RateLimit<Instant> = RateLimit::new(Duration::from_millis(100), 64);
 /// A caller that has overdrawn is not heard for so long. A relay that has been cleaned is back soon.
 pub(crate) const SHED_TIME: Duration = Duration::from_secs(4);
+/// No silence counts for more of the time in which a link is excused.
+const SILENCE_MAX: Duration = Duration::from_millis(250);
+
+/// A link that is in use has no budget. What piles up in a pause or an outage comes later, and may be too old to renew that.
+/// So the time runs only while the link is heard, which gives a flooder no more of it.
+pub(crate) struct Excuse {
+    left: Duration,
+    heard_at: Instant,
+}
+
+impl Excuse {
+    pub fn none(now: Instant) -> Excuse {
+        Excuse { left: Duration::ZERO, heard_at: now }
+    }
+
+    pub fn full(now: Instant) -> Excuse {
+        Excuse { left: KEEP_TIME, heard_at: now }
+    }
+
+    /// Returns whether it covers frames that have just come.
+    pub fn hear(&mut self, now: Instant) -> bool {
+        let silence = now - std::mem::replace(&mut self.heard_at, now);
+        self.left = self.left.saturating_sub(silence.min(SILENCE_MAX));
+        !self.left.is_zero()
+    }
+}
 
 /// It outlasts a connection, or calling anew would refill it.
 pub(crate) struct FrameBudget {

@@ -16,9 +16,10 @@ use scree_mesh::{Connection, Input, Side};
 
 use crate::peer::call_budget::HANDSHAKE_GAP;
 use crate::peer::cookie::Voucher;
-use crate::peer::frame_budget::SHED_TIME;
+use crate::peer::frame_budget::{Excuse, SHED_TIME};
 use crate::peer::sockets::{CALLS_MAX, Class, Peer, Purpose, Socket};
 use crate::peer::warnings::Warnings;
+use crate::runtime::network::Inputs;
 use crate::{Cookie, SocketId, System, TransportKind};
 
 /// Keeps a relay's memory apart from its degree. Each of them may have a dialled connection, and calls beside it.
@@ -58,6 +59,8 @@ pub struct Peers {
     inputs: VecDeque<Input>,
     /// Connections whose frames have yet to be set against their budgets.
     unsettled: BTreeSet<Socket>,
+    /// Those that have overdrawn, unless the machine keeps them once it has answered so many inputs.
+    overdrawn: BTreeMap<Socket, u64>,
     /// Calls that are not read, and until when.
     shed: BTreeMap<Socket, Instant>,
     warnings: Warnings,
@@ -85,6 +88,7 @@ impl Peers {
             inquiries,
             inputs,
             unsettled: BTreeSet::new(),
+            overdrawn: BTreeMap::new(),
             shed: BTreeMap::new(),
             warnings: Warnings::new(),
         }
@@ -145,13 +149,14 @@ impl Peers {
 
     pub(crate) fn keep(&mut self, now: Instant, connection: Connection) {
         let (peer, until) = (self.peer(now, connection.peer), now + KEEP_TIME);
-        (peer.rank, peer.kept_until) = (until, until);
+        (peer.rank, peer.kept_until, peer.excuse) = (until, until, Excuse::full(now));
         peer.connections
             .iter_mut()
             .filter(|open| open.side == connection.side)
             .for_each(|open| (open.kept_until, open.was_kept) = (until, true));
         self.kept_until = until;
         self.shed.retain(|socket, _| self.connections[socket].peer != connection.peer);
+        self.overdrawn.retain(|socket, _| self.connections[socket].peer != connection.peer);
     }
 
     /// For each frame that is sent.
@@ -164,20 +169,22 @@ impl Peers {
     /// Any connection that is in use excuses all in that name, since a thief who delivers each packet first leaves the
     /// true neighbour only copies to bring. A caller that has overdrawn is shed, as a close would only buy it a handshake.
     /// Our own dial is just closed, and made again when it is needed.
-    pub(crate) fn settle(&mut self, now: Instant) {
+    pub(crate) fn settle(&mut self, now: Instant, Inputs { told, answered }: Inputs) {
         self.shed.retain(|_, until| now < *until);
         while let Some(socket) = self.unsettled.pop_first() {
             let Connection { peer: node, side } = self.connections[&socket];
             let peer = self.peer(now, node);
-            let is_excused = now < peer.kept_until;
-            let budget = peer.budget(side).expect("it is open");
-            if budget.settle(now) || is_excused {
-                continue;
+            let is_excused = peer.excuse.hear(now);
+            if !peer.budget(side).expect("it is open").settle(now) && !is_excused {
+                self.overdrawn.entry(socket).or_insert(told);
             }
+        }
+        for (socket, _) in Vec::from_iter(self.overdrawn.extract_if(.., |_, told| *told <= answered)) {
+            let Connection { peer: node, side } = self.connections[&socket];
             if side == Side::Dialled {
                 self.close(socket);
             } else {
-                budget.shed_until = Some(now + SHED_TIME);
+                self.peer(now, node).budget(side).expect("it is open").shed_until = Some(now + SHED_TIME);
                 self.shed.insert(socket, now + SHED_TIME);
             }
             self.warnings.warn(format_args!("shed {node}: it sends too many frames on a link that is not in use"));
@@ -331,6 +338,7 @@ impl Peers {
     pub(crate) fn forget(&mut self, socket: Socket) {
         self.unwanted.retain(|&unwanted| unwanted != socket);
         self.unsettled.remove(&socket);
+        self.overdrawn.remove(&socket);
         self.shed.remove(&socket);
         let lost = self.connections.remove(&socket);
         if let Some(node) = self.attempts.remove(&socket).or(lost.map(|lost| lost.peer)) {
@@ -528,7 +536,7 @@ mod tests {
         fn hear(&mut self, number: usize, frames: usize, after_ms: u64) -> Vec<usize> {
             self.1 += Duration::from_millis(after_ms);
             self.0.handle_frames((Tcp, SocketId(number)), vec![Bytes::new(); frames]);
-            self.0.settle(self.1);
+            self.0.settle(self.1, Inputs::default());
             self.0.shed(Tcp).map(|id| id.0).collect()
         }
     }
@@ -562,6 +570,16 @@ mod tests {
         assert_eq!(victim.hear(0, 10_000, 0), [0]);
         victim.0.keep(victim.1, thief);
         assert_eq!(victim.hear(0, 10_000, 2999), []);
+    }
+
+    #[test]
+    fn what_has_piled_up_in_a_pause_is_excused_and_a_flood_no_longer_than_without_one() {
+        let mut victim = Victim::new();
+        let call = victim.open(0, Purpose::Call(Cookie::draw()));
+        victim.0.keep(victim.1, call);
+        assert_eq!(victim.hear(0, 1000, 14_000), []);
+        let heard_ms = (0..).step_by(10).find(|_| !victim.hear(0, 1000, 10).is_empty());
+        assert!((Some(2500)..Some(3000)).contains(&heard_ms), "{heard_ms:?}");
     }
 
     #[test]

@@ -12,7 +12,7 @@ use scree_mesh::limits::DIAL_PRECEDENCE;
 
 use crate::peer::call_budget::{CallBudget, HANDSHAKE_BURST, HANDSHAKE_GAP};
 use crate::peer::cookie::Voucher;
-use crate::peer::frame_budget::FrameBudget;
+use crate::peer::frame_budget::{Excuse, FrameBudget};
 use crate::{Cookie, SocketId};
 
 /// Of each [`Class`]. At ten dials a second, enough for the two round trips of a handshake over a 300 ms link.
@@ -73,6 +73,7 @@ pub(crate) struct Peer {
     pub rank: Instant,
     /// For the link as a whole.
     pub kept_until: Instant,
+    pub excuse: Excuse,
     pub inquire_again_at: Instant,
     pub guarded_until: Option<Instant>,
     /// Oldest first.
@@ -124,6 +125,7 @@ impl Peer {
         Peer {
             rank: now,
             kept_until: now,
+            excuse: Excuse::none(now),
             inquire_again_at: now,
             guarded_until: None,
             connections: Vec::new(),

@@ -13,7 +13,7 @@ use std::{io, mem};
 use scree_mesh::limits::{LARGE_PACKET_BYTES, PACKET_DATA_BYTES_MAX};
 use scree_mesh::{Connection, Input, Output, Side};
 
-use crate::runtime::network::Transport;
+use crate::runtime::network::{Inputs, Transport};
 use crate::{Identity, Network};
 
 /// With this much waiting for the machine, the connections are not read.
@@ -47,6 +47,8 @@ struct Shared {
 #[derive(Default)]
 struct Tray {
     orders: Vec<Order>,
+    /// How many inputs the machine has given all its orders for.
+    answered: u64,
     inputs: Vec<Input>,
     input_bytes: usize,
     looked_at: Option<Instant>,
@@ -87,6 +89,15 @@ impl ApartLinks {
         let work = move || worker.run().unwrap_or_else(|failure| worker.shared.fail(failure));
         let thread = thread::Builder::new().name("links".into()).spawn(work).map_err(|failure| shared.fail(failure));
         ApartLinks { shared, links_waker, orders: Vec::new(), heard: 0, thread: thread.ok() }
+    }
+
+    fn hand_over(&mut self, answered: Option<u64>) {
+        let mut tray = self.shared.lock();
+        tray.answered = answered.unwrap_or(tray.answered);
+        if !self.orders.is_empty() {
+            tray.orders.append(&mut self.orders);
+            self.wake_links(tray);
+        }
     }
 
     fn wake_links(&self, mut tray: MutexGuard<Tray>) {
@@ -151,21 +162,17 @@ impl Transport for ApartLinks {
         let is_large = matches!(&output, Output::Send(_, transmit) if transmit.body.len() >= LARGE_PACKET_BYTES);
         self.orders.push(Order::Output { output, heard: self.heard });
         if is_large {
-            self.flush();
+            self.hand_over(None);
         }
     }
 
     fn flush(&mut self) {
-        if !self.orders.is_empty() {
-            let mut tray = self.shared.lock();
-            tray.orders.append(&mut self.orders);
-            self.wake_links(tray);
-        }
+        self.hand_over(Some(self.heard));
     }
 
     fn reload(&mut self, identity: Identity) {
         self.orders.push(Order::Reload(identity.into()));
-        self.flush();
+        self.hand_over(None);
     }
 }
 
@@ -182,7 +189,7 @@ impl<L: Transport> Worker<L> {
         loop {
             let is_held_back = |tray: &mut Tray| tray.is_full() && tray.orders.is_empty();
             let mut tray = self.shared.for_links.wait_while(self.shared.lock(), is_held_back).expect(UNPOISONED);
-            let orders = mem::take(&mut tray.orders);
+            let (orders, answered) = (mem::take(&mut tray.orders), tray.answered);
             drop(tray);
             for order in orders {
                 match order {
@@ -192,7 +199,7 @@ impl<L: Transport> Worker<L> {
                     Order::Stop => return Ok(()),
                 }
             }
-            self.links.flush();
+            self.links.flush_ahead(Inputs { told: self.told, answered });
             self.look()?;
         }
     }

@@ -17,6 +17,13 @@ pub trait Network {
     fn into_links(self, identity: Identity, connection_bytes: usize) -> Self::Links;
 }
 
+/// How many a machine has been given, and of how many the outputs have come.
+#[derive(Clone, Copy, Default)]
+pub struct Inputs {
+    pub told: u64,
+    pub answered: u64,
+}
+
 pub trait Transport: Send + 'static {
     fn waker(&self) -> Waker;
 
@@ -32,6 +39,11 @@ pub trait Transport: Send + 'static {
     fn pass_fronts(&mut self, _foresee: impl FnMut(Connection, Bytes) -> Option<Foresight>) {}
 
     fn flush(&mut self);
+
+    /// As `flush`, for a machine that has yet to answer some of its inputs.
+    fn flush_ahead(&mut self, _inputs: Inputs) {
+        self.flush();
+    }
 
     /// Ends the connections that a link or a key of the earlier identity was needed for, and keeps the others.
     fn reload(&mut self, identity: Identity);

@@ -14,7 +14,7 @@ use crate::peer::bodies::Bodies;
 use crate::peer::buffer_budget::{Bounds, Way};
 use crate::quic::Quic;
 use crate::runtime::naps::Naps;
-use crate::runtime::network::Transport;
+use crate::runtime::network::{Inputs, Transport};
 use crate::select::fallback::Fallback;
 use crate::tcp::links::Links;
 use crate::{Datagrams, Identity, Network, Peers, System, TransportKind, Wire};
@@ -134,7 +134,11 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     }
 
     fn flush(&mut self) {
-        self.peers.settle(self.system.now());
+        self.flush_ahead(Inputs::default());
+    }
+
+    fn flush_ahead(&mut self, inputs: Inputs) {
+        self.peers.settle(self.system.now(), inputs);
         self.tcp.flush(&mut self.peers);
         self.quic.flush(&mut self.peers);
         let over_tcp =

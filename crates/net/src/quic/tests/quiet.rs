@@ -89,7 +89,7 @@ fn a_caller_that_is_shed_gets_nothing_and_has_no_timer_until_its_term_ends() {
     let is_active = [0, 3900, 100].map(|ms| {
         tick(ms);
         far.receive(peers, clock.now());
-        peers.settle(clock.now());
+        peers.settle(clock.now(), Default::default());
         far.flush(peers);
         [!far.outlet.datagrams.outgoing.is_empty(), far.next_at().is_some()]
     });
