@@ -99,6 +99,8 @@ struct Socket {
     address: SocketAddr,
     spare_port: Option<u64>,
     may_fragment: bool,
+    /// What the kernel takes in one call. The library lowers its own figure for good after one refusal, as by a route.
+    segments_max: usize,
     /// Batches for which the kernel had no room, each with its stride.
     backlog: VecDeque<(Remote, Vec<u8>, usize)>,
     backlog_bytes: usize,
@@ -174,6 +176,7 @@ impl Socket {
         watch.add(&udp)?;
         Ok(Socket {
             udp,
+            segments_max: state.max_gso_segments(),
             state,
             address,
             spare_port: None,
@@ -244,7 +247,7 @@ impl Socket {
     /// Returns the datagrams for which the kernel has no room.
     fn try_send<'a>(&mut self, to: Remote, Batch { mut bytes, stride }: Batch<'a>) -> io::Result<&'a [u8]> {
         self.allow_fragments(stride)?;
-        let mut together = self.state.max_gso_segments().min(SEND_BYTES_MAX / stride).max(1);
+        let mut together = self.segments_max.min(SEND_BYTES_MAX / stride).max(1);
         while !bytes.is_empty() {
             let (contents, rest) = bytes.split_at(bytes.len().min(stride * together));
             let segment_size = Some(stride).filter(|&stride| stride < contents.len());
@@ -585,6 +588,24 @@ mod tests {
     fn a_send_that_the_host_refuses_is_an_error() {
         let outcome = listen("127.0.0.1").0.send(at("127.0.0.1", 0), Batch { bytes: b"hello", stride: 5 });
         assert_eq!(outcome.unwrap_err().kind(), ErrorKind::InvalidInput);
+    }
+
+    #[test]
+    fn batches_stay_whole_after_a_refusal() {
+        let (mut udp, port) = listen("127.0.0.1");
+        let (batch, to) = (Batch { bytes: &[0; 4000], stride: 1000 }, at("127.0.0.1", port));
+        let batches = |udp: &mut Udp| {
+            udp.send(to, batch).unwrap();
+            let (began, mut sizes) = (Instant::now(), Vec::new());
+            while sizes.iter().sum::<usize>() < batch.bytes.len() && began.elapsed().as_secs() < 30 {
+                udp.watch.is_readable.store(true, Relaxed);
+                udp.receive(|_, batch| sizes.push(batch.bytes.len()));
+            }
+            sizes
+        };
+        let before = batches(&mut udp);
+        udp.send(at("127.0.0.1", 0), batch).unwrap_err();
+        assert_eq!(batches(&mut udp), before);
     }
 
     #[test]
