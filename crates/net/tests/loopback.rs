@@ -104,6 +104,39 @@ fn a_link_takes_tcp_where_udp_goes_unanswered_and_quic_once_it_is_answered() {
     check_frames_and_end((hub, spoke));
 }
 
+/// Each dial from the node's own port keeps that mapping alive.
+#[test]
+fn a_link_on_tcp_gets_back_to_quic_although_a_nat_has_a_stale_mapping_for_its_port() {
+    let (star, deadline) = (Star::new(2), std::time::Instant::now() + 4 * PATIENCE);
+    let (_hub, wire) = (Node::start_dual(&star, star.identity(HUB), None, |tcp| tcp), star.tcp(&star.identity(SPOKE)));
+    let has_heard = Arc::new(AtomicBool::new(false));
+    let datagrams = StaleNat(Udp::beside(&wire).unwrap(), has_heard.clone());
+    let spoke = Node::start(Dual { wire, datagrams, only: None }, star.identity(SPOKE));
+    while !has_heard.load(Relaxed) {
+        assert!(std::time::Instant::now() < deadline, "the link stays on TCP");
+        spoke.output(Output::Dial(HUB));
+        spoke.output(Output::Send(Connection::dialled(HUB), Transmit::default()));
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// It tells whether any datagram has come back.
+struct StaleNat(Udp, Arc<AtomicBool>);
+
+impl Datagrams for StaleNat {
+    fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
+        to.spare_port.map_or(Ok(()), |_| self.0.send(to, batch))
+    }
+
+    fn receive(&mut self, _: impl FnMut(Remote, Batch)) {
+        self.0.receive(|_, _| self.1.store(true, Relaxed));
+    }
+
+    fn next_at(&self) -> Option<std::time::Instant> {
+        self.0.next_at()
+    }
+}
+
 #[test]
 fn frames_cross_a_link_on_which_udp_stays_blocked() {
     check_frames_and_end(behind_firewall(&Star::new(2), Arc::new(AtomicBool::new(true)), Duration::ZERO));
