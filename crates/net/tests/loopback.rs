@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
-use scree_mesh::limits::CONNECTION_BYTES_MAX;
+use scree_mesh::limits::{CONNECTION_BYTES_MAX, RAISED_CONNECTION_BYTES_MAX};
 use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
 use scree_net::{
-    Apart, Batch, Cookie, Datagrams, Dual, EventLoop, Handle, Identity, Network, Preambles, Ready, Remote, SocketId, Tcp, Tls,
-    TransportKind, Udp, Wire,
+    Apart, Batch, Cookie, Datagrams, Dual, EventLoop, Handle, Identity, Network, Preambles, Ready, Remote, SocketId,
+    Tcp, Tls, TransportKind, Udp, Wire,
 };
 
 const HUB: NodeId = NodeId::relay(0);
@@ -336,6 +336,21 @@ fn what_waits_in_the_kernel_has_a_bound_too() {
     let _stalled: Vec<_> = (1..49).map(|number| stall((&hub, HUB), star.start(NodeId::relay(number)))).collect();
     (1..49).for_each(|number| (0..10).for_each(|_| hub.send(NodeId::relay(number), frame.clone())));
     assert!(matches!(hub.next(), Input::Disconnected(_)));
+}
+
+#[test]
+fn that_bound_grows_with_what_the_operator_lets_a_connection_hold() {
+    let (star, frame) = (Star::new(49), Bytes::from(vec![0; FRAME_BYTES_MAX]));
+    WINDOW_BYTES.set(RAISED_CONNECTION_BYTES_MAX);
+    let hub = star.start(HUB);
+    let _stalled: Vec<_> = (1..49).map(|number| stall((&hub, HUB), star.start(NodeId::relay(number)))).collect();
+    for spoke in (1..49).map(NodeId::relay) {
+        hub.output(Output::Keep(hub.latest(spoke)));
+        (0..10).for_each(|_| hub.send(spoke, frame.clone()));
+    }
+    // A turn's flush comes before the next turn's answer, and what it has cut off is told in the turn after.
+    (0..3).for_each(|_| while !hub.has_sent_all() {});
+    assert!(hub.inputs.try_recv().is_err());
 }
 
 #[test]
@@ -797,6 +812,8 @@ struct Jammable(Tcp, Arc<AtomicBool>);
 thread_local! {
     /// Its sockets take nothing on this event loop, as if the kernel's buffers were full.
     static IS_JAMMED: Cell<bool> = const { Cell::new(false) };
+    /// Of the nodes that this thread starts.
+    static WINDOW_BYTES: Cell<usize> = const { Cell::new(CONNECTION_BYTES_MAX) };
 }
 
 impl Wire for Jammable {
@@ -907,6 +924,10 @@ impl Machine for Puppet {
         if !matches!(input, Input::Busy(_)) {
             self.inputs.send(input).ok();
         }
+    }
+
+    fn connection_bytes_max(&self) -> usize {
+        WINDOW_BYTES.get()
     }
 
     fn handle_timeout(&mut self, _: Instant) {}

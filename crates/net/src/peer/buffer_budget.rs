@@ -14,7 +14,7 @@ use crate::peer::peers::{CONNECTIONS_MAX, RELAY_CONNECTIONS_MAX};
 
 const RELAY_STRANGERS_BYTES_MAX: usize = 6 << 20;
 const ENDPOINT_STRANGERS_BYTES_MAX: usize = 64 << 20;
-/// In the send buffers of TCP, each of which Linux lets grow to 4 MiB.
+/// In the send buffers of TCP, each of which Linux lets grow to 4 MiB by default. They grow with a connection's window.
 const RELAY_KERNEL_BYTES_MAX: usize = 32 << 20;
 const ENDPOINT_KERNEL_BYTES_MAX: usize = 256 << 20;
 /// Kept connections may hold this many times what the machine has unconfirmed on one. Most of it is the machine's own.
@@ -34,8 +34,9 @@ pub(crate) fn strangers_bytes_max(node: NodeId) -> usize {
     if node.is_relay() { RELAY_STRANGERS_BYTES_MAX } else { ENDPOINT_STRANGERS_BYTES_MAX }
 }
 
-pub(crate) fn kernel_bytes_max(node: NodeId) -> usize {
-    if node.is_relay() { RELAY_KERNEL_BYTES_MAX } else { ENDPOINT_KERNEL_BYTES_MAX }
+pub(crate) fn kernel_bytes_max(node: NodeId, connection_bytes: usize) -> usize {
+    let usual_bytes = if node.is_relay() { RELAY_KERNEL_BYTES_MAX } else { ENDPOINT_KERNEL_BYTES_MAX };
+    (usual_bytes as f64 * (connection_bytes as f64 / CONNECTION_BYTES_MAX as f64).max(1.0)) as usize
 }
 
 /// On all connections that have been kept, over both protocols.

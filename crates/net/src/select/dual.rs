@@ -53,7 +53,7 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
             bodies: Bodies::default(),
             peers: Peers::on(system.clone(), identity.charter.node),
             system,
-            tcp: Links::new(self.wire, identity),
+            tcp: Links::new(self.wire, identity, connection_bytes),
             quic,
             only: self.only,
             fallbacks: BTreeMap::new(),

@@ -56,6 +56,7 @@ pub(crate) struct Links<W> {
     muted: BTreeSet<SocketId>,
     unchecked_bytes: usize,
     kernel_unchecked_bytes: usize,
+    kernel_bytes_max: usize,
     ready: Vec<Ready>,
     warnings: Warnings,
 }
@@ -67,11 +68,12 @@ struct Inquiry {
 }
 
 impl<W: Wire> Links<W> {
-    pub fn new(wire: W, identity: Identity) -> Links<W> {
+    pub fn new(wire: W, identity: Identity, connection_bytes: usize) -> Links<W> {
         let system = wire.system();
         Links {
             wire,
             tls: Tls::new(&identity.key),
+            kernel_bytes_max: kernel_bytes_max(identity.charter.node, connection_bytes),
             identity,
             sockets: BTreeMap::new(),
             inquiries: BTreeMap::new(),
@@ -311,7 +313,7 @@ impl<W: Wire> Links<W> {
         let mut all_bytes = 0;
         for (_, socket, bytes) in holders {
             all_bytes += bytes;
-            if all_bytes > kernel_bytes_max(node) {
+            if all_bytes > self.kernel_bytes_max {
                 self.cut_off(peers, socket);
             }
         }
@@ -393,7 +395,7 @@ mod tests {
         let charter = charter.verify(&key.public().signing).unwrap();
         let identity = Identity { charter, key, addresses: BTreeMap::new() };
         let wire = crate::Tcp::new(TcpListener::bind("127.0.0.1:0").unwrap(), &identity).unwrap();
-        let (mut links, mut peers, now) = (Links::new(wire, identity), Peers::new(node), Instant::now());
+        let (mut links, mut peers, now) = (Links::new(wire, identity, 0), Peers::new(node), Instant::now());
         let round = |_| {
             for socket in (0..strangers).map(SocketId) {
                 let connection = Connection::new(socket, links.tls.server(&[]).unwrap(), false);
