@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use scree_base::{Charter, Instant, NodeId, SecretKey};
-use scree_mesh::fleet::{Gossip, Withdrawal};
+use scree_mesh::fleet::{Gossip, Wait, Withdrawal};
 use scree_net::{Clock, Identity};
 
 use crate::courier::Courier;
@@ -140,6 +140,7 @@ pub struct Handle {
 struct Reach {
     is_unreachable: AtomicBool,
     is_unanswered: AtomicBool,
+    wait: Mutex<Option<Wait>>,
 }
 
 /// By subject, with the serial of the time.
@@ -184,6 +185,11 @@ impl Handle {
     /// See [`Gossip::is_unanswered`]. It does not block.
     pub fn is_unanswered(&self) -> bool {
         self.reach.is_unanswered.load(Relaxed)
+    }
+
+    /// See [`Gossip::wait`]. It does not block.
+    pub fn wait(&self) -> Option<Wait> {
+        self.reach.wait.lock().expect("nothing panics under this lock").clone()
     }
 
     /// Has `then` called once the node has taken up what [its neighbours know](Gossip::is_informed). One that has
@@ -286,6 +292,8 @@ impl Reloader {
         if self.on_informed.as_ref().is_some_and(|(is_vouched_for, _)| is_vouched_for()) {
             self.gossip.set_restored(false);
         }
+        let wait = self.gossip.wait();
+        *self.reach.wait.lock().expect("nothing panics under this lock") = wait;
         self.complain(IS_COPY, self.check_unawaited());
         self.complain(LACKS_CHARTER, self.check_no_withdrawal());
         let is_current = !self.is_held_by_withdrawal();

@@ -13,7 +13,7 @@ use crate::watch::{Families, Finding, Health, Look, Status, StreamSummary, Summa
 pub const STREAM_FINDINGS: [&str; 3] = [NOT_OPEN, LEFT_OUT, DIFFER];
 const NOT_OPEN: &str = "stream_not_open";
 /// Every stream's watch finds these alike, if in other words.
-const OF_THE_MESH: [&str; 3] = ["no_path", "no_neighbours", "not_understood"];
+const OF_THE_MESH: [&str; 4] = ["no_path", "no_neighbours", "not_understood", "membership_awaited"];
 
 /// `main`'s status, with the findings of all. All are asked at once, so it takes no longer than one.
 pub async fn site_status(hosted: &Hosted, papers: &Papers, look: Look) -> Status {

@@ -14,9 +14,10 @@ use super::summary::Summary;
 const NAMES_MAX: usize = 3;
 const SLOWING: [&str; 2] = ["behind", "fallback"];
 /// These take a spare away, although they put no copy in doubt.
-const NARROWING: [&str; 8] = [
+const NARROWING: [&str; 9] = [
     "no_path",
     "no_neighbours",
+    "membership_awaited",
     "few_paths",
     "provider_down",
     "region_down",

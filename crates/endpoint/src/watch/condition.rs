@@ -20,6 +20,7 @@ pub fn condition_of(finding: &Finding) -> Condition {
         "no_path" | "no_neighbours" | "fallback" | "few_paths" | "member_cut_off" | "provider_down" | "region_down" => {
             Condition::Sound
         }
+        "membership_awaited" => Condition::Sound,
         // Of the clients and the settings.
         "window_full"
         | "intake_closed"

@@ -2,15 +2,20 @@
 
 use std::time::Instant;
 
-use scree_mesh::fleet::tuning::CALL_BACK_TIME_MAX;
+use itertools::Itertools;
+use scree_base::NodeId;
+use scree_mesh::fleet::Wait;
+use scree_mesh::fleet::tuning::{CALL_BACK_TIME_MAX, LOG_WAIT, SILENCE_WAIT};
 
 use super::Watch;
 use super::findings::{Finding, critical, is_heard, warning};
 use crate::driver::Role;
 
+const NAMES_MAX: usize = 8;
+
 impl<R: Role> Watch<R> {
     /// Nothing else matters at an endpoint that is retired.
-    pub(super) fn with_membership(&self, others: Vec<Finding>, unanswered_since: Option<Instant>) -> Vec<Finding> {
+    pub(super) fn with_membership(&self, mut others: Vec<Finding>, unanswered_since: Option<Instant>) -> Vec<Finding> {
         if self.papers.is_retired() {
             let remedy = "Switch it off, or install the key that has taken its place and restart it.";
             let words = format!("This machine's key no longer counts for {}, so it serves nobody. {remedy}", self.node);
@@ -21,6 +26,9 @@ impl<R: Role> Watch<R> {
         let behind = behind.map(|words| critical("membership_behind", words));
         let doubt =
             self.reloader.doubt().map(|why| critical("membership_unconfirmed", format!("This endpoint {why}.")));
+        let is_vouched_for = || self.peers.as_ref().is_some_and(|peers| peers.vetting().is_group_informed);
+        let wait = self.reloader.wait().filter(|_| !is_vouched_for());
+        let doubt = doubt.or_else(|| name_wait(&wait?, &mut others));
         let members = self.papers.charter().members(self.node).count();
         let unlisted = self.kafka.as_ref().and_then(|kafka| kafka.check_members(members).err()).map(|error| {
             warning(
@@ -72,6 +80,23 @@ impl<R: Role> Watch<R> {
              {serial} too. If the mesh does not bring it, publish at this address, or install the newest charter."
         ))
     }
+}
+
+/// An endpoint hears nobody in the mesh meanwhile, so that takes the place of what the silence would suggest. A follower has
+/// no such finding, and says so only if the wait is long.
+fn name_wait(Wait { ahead, silent, is_long }: &Wait, others: &mut Vec<Finding>) -> Option<Finding> {
+    let is_silence = |finding: &mut Finding| ["no_path", "no_neighbours"].contains(&finding.reason.as_str());
+    (others.extract_if(.., is_silence).count() > 0 || *is_long).then_some(())?;
+    let list = |(nodes, what): (&Vec<NodeId>, String)| {
+        let more = if nodes.len() > NAMES_MAX { " and others" } else { "" };
+        (!nodes.is_empty()).then(|| format!(" {what}: {}{more}.", nodes.iter().take(NAMES_MAX).join(", ")))
+    };
+    let lists = [
+        (ahead, format!("For up to {} s, those that claim a later change", LOG_WAIT.as_secs())),
+        (silent, format!("For up to {} s, those that have not answered", SILENCE_WAIT.as_secs())),
+    ];
+    let start = "This endpoint has just started, and waits for its neighbours' word on the membership.";
+    Some(critical("membership_awaited", format!("{start}{}", lists.into_iter().filter_map(list).join(""))))
 }
 
 fn unanswered(since: Option<Instant>) -> Option<Finding> {

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use itertools::{Either, Itertools};
 use scree_base::{Instant, NodeId};
 
 use super::tuning::{INQUIRY_STEP, LOG_WAIT, SILENCE_WAIT};
@@ -16,6 +17,16 @@ pub(super) enum Awaited {
     Silent,
     /// It says that it has more of the log or a later charter, which only a call of its own can bring.
     Ahead,
+}
+
+/// Whom an endpoint that has started still waits for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Wait {
+    /// They say that they have a later change.
+    pub ahead: Vec<NodeId>,
+    pub silent: Vec<NodeId>,
+    /// Silence alone does not explain it.
+    pub is_long: bool,
 }
 
 /// It counts steps and not the clock's time, so that a pause of this process does not use up the wait.
@@ -58,6 +69,15 @@ impl Inquiry {
             return self.is_overdue() && awaited.is_empty();
         }
         awaited.iter().all(|it| self.has_had_its_time(it))
+    }
+
+    pub fn wait(&self, awaited: &[(NodeId, Awaited)]) -> Wait {
+        let open = awaited.iter().filter(|it| self.is_strict || !self.has_had_its_time(it));
+        let (ahead, silent) = open.partition_map(|&(peer, state)| match state {
+            Awaited::Ahead => Either::Left(peer),
+            Awaited::Silent | Awaited::Uncalled => Either::Right(peer),
+        });
+        Wait { ahead, silent, is_long: self.age > SILENCE_WAIT + 10 * INQUIRY_STEP }
     }
 
     /// Those whose dials are to make way for the first calls of others.

@@ -20,6 +20,7 @@ pub mod tuning;
 pub use by_hand::Withdrawal;
 pub use gossip::{Action, Call, Gossip};
 pub use hold::Holding;
+pub use inquiry::Wait;
 pub use message::{MAGIC, Message, Serials, Summary};
 pub use roll::Roll;
 pub use roll_call::{Heartbeat, Reply, Report, RollCall, RollId};

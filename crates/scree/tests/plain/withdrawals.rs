@@ -595,17 +595,7 @@ fn no_objection_holds_against_a_change_that_the_mesh_has_brought_meanwhile() {
 fn a_member_that_has_just_started_leads_without_waiting_for_its_neighbours() {
     let mut mesh = Mesh::running_groups();
     mesh.succeed("send", "first\n");
-    mesh.kill("r0");
-    // It says that it has a change, and never brings it.
-    let (liar, log) =
-        (TcpListener::bind(mesh.config("r0").listen).unwrap(), Position { volume: 9, serial: 9, blocks: 9 });
-    let claim = Message::Has { has: Summary { log, ..Summary::default() }, hears_more: true }.encode();
-    thread::spawn(move || {
-        for mut call in liar.incoming().flatten() {
-            call.set_read_timeout(Some(SILENCE_WAIT)).unwrap();
-            _ = call.read(&mut [0; 1024]).and_then(|_| call.write_all(&claim));
-        }
-    });
+    lie_as_r0(&mut mesh);
     let [leader, follower, _] = mesh.await_whole(SENDERS);
     mesh.kill(follower);
     mesh.start(follower);
@@ -616,4 +606,31 @@ fn a_member_that_has_just_started_leads_without_waiting_for_its_neighbours() {
     let has_waited = || mesh.log(follower).contains("goes on without");
     assert!(!has_waited());
     wait_until("its own wait ends", has_waited);
+}
+
+#[test]
+fn the_status_names_the_neighbour_that_holds_a_start() {
+    let mut mesh = Mesh::running();
+    lie_as_r0(&mut mesh);
+    mesh.kill("sender");
+    mesh.start("sender");
+    wait_until("it names the liar", || {
+        let findings = mesh.status("sender")["findings"].to_string();
+        findings.contains("membership_awaited") && findings.contains("claim a later change: r0.")
+    });
+    assert!(!mesh.status("sender")["findings"].to_string().contains("no_neighbours"));
+}
+
+/// It says that it has a change, and never brings it.
+fn lie_as_r0(mesh: &mut Mesh) {
+    mesh.kill("r0");
+    let (liar, log) =
+        (TcpListener::bind(mesh.config("r0").listen).unwrap(), Position { volume: 9, serial: 9, blocks: 9 });
+    let claim = Message::Has { has: Summary { log, ..Summary::default() }, hears_more: true }.encode();
+    thread::spawn(move || {
+        for mut call in liar.incoming().flatten() {
+            call.set_read_timeout(Some(SILENCE_WAIT)).unwrap();
+            _ = call.read(&mut [0; 1024]).and_then(|_| call.write_all(&claim));
+        }
+    });
 }
