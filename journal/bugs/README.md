@@ -99,7 +99,6 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 - [A story about the time since a backup](../changed-tests/time-since-a-backup.md) failed before it was narrowed. That was not traced.
 - A round trip of over 10 s between the ends earns messages no age, and the members of a group do not compare their `keep_seconds` and `keep_bytes`. Both are by reading.
 - With no fault, the router "avoided" 7 to 11 of 12 relays within 20 s, on shared cores. The status no longer goes by that.
-- A relay's [bound on kernel buffers](kernel-buffers-have-no-bound.md) does not grow with `guarantee_bytes`.
 - [A roll call](../spare-time.md) makes messages wait 1 to 2 s where 400 relays share three cores.
 - On cores with waits of 400 ms, a bulk stream got about 1 Mbit/s over loopback and fell behind for good, while `main` kept up. [That was not traced](../attacking-streams-in-groups.md).
 - On two overloaded cores, a path that reorders was used to 19, 22 and 40%. That was not traced.
@@ -172,6 +171,11 @@ A bug is fixed unless it is [listed above](#open).
 
 ### Found since 2c3666fd
 
+- [Removed relays still counted](removed-relays-still-count.md)
+- [An idle stream missed a dark provider](idle-stream-misses-a-dark-provider.md)
+- [After a pause, a node shed its honest neighbour](pause-has-an-honest-neighbour-shed.md)
+- [One refused datagram ended UDP offload](one-refused-datagram-ends-offload.md)
+- [A stale mapping in a NAT kept a link on TCP](stale-mapping-keeps-a-link-on-tcp.md)
 - [Neighbours held a start for one wait after another](neighbours-hold-a-start-in-turns.md)
 - [A producer that retried slowly never got into a full window](slow-retrier-starves-in-the-line.md)
 - [A stall at the end of flooding's turn added to the next turn's](a-stall-outlasts-floodings-turn.md)

@@ -13,5 +13,7 @@ A limit on each socket would have slowed a long link.
 
 **Test.** `what_waits_in_the_kernel_has_a_bound_too` in `crates/net/tests/loopback.rs`.
 
-**Attacked,** by reading only. The relay's 32 MiB do not grow with `guarantee_bytes`, which allows a link up to 48 MiB. Linux gives a socket at most 4 MiB by default, so honest links reach the bound only if
-more than eight are full at once, or if `tcp_wmem` is raised. One is then reset. That was not played, and has no test.
+**Attacked,** by reading only. The relay's 32 MiB did not grow with `guarantee_bytes`, which allows a link up to 48 MiB. Linux gives a socket at most 4 MiB by default, so honest links reach the bound only if
+more than eight are full at once, or if `tcp_wmem` is raised. One is then reset.
+
+**Sequel.** The bound now grows in step with what a connection may hold, up to fourfold, as the bounds within the process do. The test is `that_bound_grows_with_what_the_operator_lets_a_connection_hold`.
