@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
-use scree_mesh::limits::CONNECTION_BYTES_MAX;
+use scree_mesh::limits::{CONNECTION_BYTES_MAX, RAISED_CONNECTION_BYTES_MAX};
 use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
 use scree_net::{
-    Batch, Cookie, Datagrams, Dual, EventLoop, Handle, Identity, Network, Preambles, Ready, Remote, SocketId, Tcp, Tls,
-    TransportKind, Udp, Wire,
+    Apart, Batch, Cookie, Datagrams, Dual, EventLoop, Handle, Identity, Network, Preambles, Ready, Remote, SocketId,
+    Tcp, Tls, TransportKind, Udp, Wire,
 };
 
 const HUB: NodeId = NodeId::relay(0);
@@ -102,6 +102,39 @@ fn a_link_takes_tcp_where_udp_goes_unanswered_and_quic_once_it_is_answered() {
     spoke.send(HUB, "moved".into());
     while hub.next_frame(None).1 != "moved" {}
     check_frames_and_end((hub, spoke));
+}
+
+/// Each dial from the node's own port keeps that mapping alive.
+#[test]
+fn a_link_on_tcp_gets_back_to_quic_although_a_nat_has_a_stale_mapping_for_its_port() {
+    let (star, deadline) = (Star::new(2), std::time::Instant::now() + 4 * PATIENCE);
+    let (_hub, wire) = (Node::start_dual(&star, star.identity(HUB), None, |tcp| tcp), star.tcp(&star.identity(SPOKE)));
+    let has_heard = Arc::new(AtomicBool::new(false));
+    let datagrams = StaleNat(Udp::beside(&wire).unwrap(), has_heard.clone());
+    let spoke = Node::start(Dual { wire, datagrams, only: None }, star.identity(SPOKE));
+    while !has_heard.load(Relaxed) {
+        assert!(std::time::Instant::now() < deadline, "the link stays on TCP");
+        spoke.output(Output::Dial(HUB));
+        spoke.output(Output::Send(Connection::dialled(HUB), Transmit::default()));
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// It tells whether any datagram has come back.
+struct StaleNat(Udp, Arc<AtomicBool>);
+
+impl Datagrams for StaleNat {
+    fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
+        to.spare_port.map_or(Ok(()), |_| self.0.send(to, batch))
+    }
+
+    fn receive(&mut self, _: impl FnMut(Remote, Batch)) {
+        self.0.receive(|_, _| self.1.store(true, Relaxed));
+    }
+
+    fn next_at(&self) -> Option<std::time::Instant> {
+        self.0.next_at()
+    }
 }
 
 #[test]
@@ -220,6 +253,31 @@ fn a_caller_that_floods_an_unused_link_is_not_heard_until_a_packet_names_it_and_
     }
 }
 
+/// The connections' own thread reads on, and the machine may yet find packets among what that has read.
+#[test]
+fn a_caller_is_shed_only_once_the_machine_has_answered_its_frames() {
+    let star = Star::new(2);
+    let (is_muted, spoke) = (Arc::new(AtomicBool::new(false)), star.start(SPOKE));
+    let hub = Node::start(Apart(Jammable(star.tcp(&star.identity(HUB)), is_muted.clone())), star.identity(HUB));
+    spoke.output(Output::Dial(HUB));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(_)]));
+    let (resume, pause) = mpsc::channel::<()>();
+    let (paused, is_paused) = mpsc::channel();
+    hub.handle.call(move |_, _| _ = (paused.send(()), pause.recv()));
+    is_paused.recv().unwrap();
+    (0..600).for_each(|_| spoke.send(HUB, "x".into()));
+    while !spoke.has_sent_all() {}
+    std::thread::sleep(KERNEL_DELIVERY);
+    assert!(!is_muted.load(Relaxed));
+    drop(resume);
+    let deadline = std::time::Instant::now() + PATIENCE;
+    while !is_muted.load(Relaxed) {
+        assert!(std::time::Instant::now() < deadline, "a flooder is not shed");
+        (0..200).for_each(|_| spoke.send(HUB, "x".into()));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
 /// TLS allows 32 in a row, and any byte of a frame starts its count again.
 #[test]
 fn a_neighbour_that_keeps_changing_its_key_is_cut_off() {
@@ -278,6 +336,21 @@ fn what_waits_in_the_kernel_has_a_bound_too() {
     let _stalled: Vec<_> = (1..49).map(|number| stall((&hub, HUB), star.start(NodeId::relay(number)))).collect();
     (1..49).for_each(|number| (0..10).for_each(|_| hub.send(NodeId::relay(number), frame.clone())));
     assert!(matches!(hub.next(), Input::Disconnected(_)));
+}
+
+#[test]
+fn that_bound_grows_with_what_the_operator_lets_a_connection_hold() {
+    let (star, frame) = (Star::new(49), Bytes::from(vec![0; FRAME_BYTES_MAX]));
+    WINDOW_BYTES.set(RAISED_CONNECTION_BYTES_MAX);
+    let hub = star.start(HUB);
+    let _stalled: Vec<_> = (1..49).map(|number| stall((&hub, HUB), star.start(NodeId::relay(number)))).collect();
+    for spoke in (1..49).map(NodeId::relay) {
+        hub.output(Output::Keep(hub.latest(spoke)));
+        (0..10).for_each(|_| hub.send(spoke, frame.clone()));
+    }
+    // A turn's flush comes before the next turn's answer, and what it has cut off is told in the turn after.
+    (0..3).for_each(|_| while !hub.has_sent_all() {});
+    assert!(hub.inputs.try_recv().is_err());
 }
 
 #[test]
@@ -733,12 +806,14 @@ impl Drop for Node {
     }
 }
 
-/// It hides loopback's huge MTU, and tells whether it has reset a socket.
+/// It hides loopback's huge MTU, and tells whether it has reset or muted a socket.
 struct Jammable(Tcp, Arc<AtomicBool>);
 
 thread_local! {
     /// Its sockets take nothing on this event loop, as if the kernel's buffers were full.
     static IS_JAMMED: Cell<bool> = const { Cell::new(false) };
+    /// Of the nodes that this thread starts.
+    static WINDOW_BYTES: Cell<usize> = const { Cell::new(CONNECTION_BYTES_MAX) };
 }
 
 impl Wire for Jammable {
@@ -761,6 +836,10 @@ impl Wire for Jammable {
     fn reset(&mut self, socket: SocketId) {
         self.1.store(true, Relaxed);
         self.0.reset(socket);
+    }
+
+    fn set_muted(&mut self, _: SocketId, is_muted: bool) {
+        self.1.fetch_or(is_muted, Relaxed);
     }
 
     fn wait(&mut self, deadline: Option<std::time::Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
@@ -845,6 +924,10 @@ impl Machine for Puppet {
         if !matches!(input, Input::Busy(_)) {
             self.inputs.send(input).ok();
         }
+    }
+
+    fn connection_bytes_max(&self) -> usize {
+        WINDOW_BYTES.get()
     }
 
     fn handle_timeout(&mut self, _: Instant) {}

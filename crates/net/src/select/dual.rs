@@ -14,7 +14,7 @@ use crate::peer::bodies::Bodies;
 use crate::peer::buffer_budget::{Bounds, Way};
 use crate::quic::Quic;
 use crate::runtime::naps::Naps;
-use crate::runtime::network::Transport;
+use crate::runtime::network::{Inputs, Transport};
 use crate::select::fallback::Fallback;
 use crate::tcp::links::Links;
 use crate::{Datagrams, Identity, Network, Peers, System, TransportKind, Wire};
@@ -53,7 +53,7 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
             bodies: Bodies::default(),
             peers: Peers::on(system.clone(), identity.charter.node),
             system,
-            tcp: Links::new(self.wire, identity),
+            tcp: Links::new(self.wire, identity, connection_bytes),
             quic,
             only: self.only,
             fallbacks: BTreeMap::new(),
@@ -134,7 +134,11 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     }
 
     fn flush(&mut self) {
-        self.peers.settle(self.system.now());
+        self.flush_ahead(Inputs::default());
+    }
+
+    fn flush_ahead(&mut self, inputs: Inputs) {
+        self.peers.settle(self.system.now(), inputs);
         self.tcp.flush(&mut self.peers);
         self.quic.flush(&mut self.peers);
         let over_tcp =

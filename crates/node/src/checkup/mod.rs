@@ -46,6 +46,9 @@ const SAMPLE_RELAYS: usize = 8;
 const UNANSWERED_MAX: u8 = 8;
 /// A crossing is late if it takes this much more than twice the link's best. Repairing a lost datagram does.
 const LATENESS: Duration = Duration::from_millis(5);
+/// A loss tells only beside checks that pass, and an idle stream has few others. So while over one crossing
+/// in so many is lost, one in so many checks that follow a loss up takes a sound relay instead.
+const CHECKS_PER_WITNESS: usize = 3;
 const DOUBTS_MAX: usize = 2 * CHECKS_MAX;
 /// Of groups, and of a group's relays, among which the one with the oldest news is checked.
 const CANDIDATES_MAX: usize = 64;
@@ -56,7 +59,9 @@ pub struct Checkup {
     paths: Paths,
     round: u64,
     credit: f64,
-    /// By [`NodeId::index`]. The ends' are not used.
+    /// The relays that the mesh has, in order.
+    linked: Vec<NodeId>,
+    /// By [`NodeId::index`]. Only theirs are used.
     relays: Vec<Relay>,
     /// The providers, and from `first_region` on the regions. Relays without a name for one share a nameless group.
     groups: Vec<Group>,
@@ -67,6 +72,8 @@ pub struct Checkup {
     doubts: VecDeque<(NodeId, bool)>,
     /// A path that is to be taken again, since one time tells nothing of what its links usually take.
     repeat: Option<Vec<NodeId>>,
+    /// Checks that have followed a loss up, while there were too few others to compare them with.
+    lopsided_checks: Option<usize>,
     overview: Overview,
 }
 
@@ -103,10 +110,11 @@ struct News {
 impl Checkup {
     pub fn new(topology: &Topology, labels: &Labels, seed: u64) -> Checkup {
         let (mut relays, mut groups, mut first_region) = (vec![Relay::default(); topology.node_count()], Vec::new(), 0);
+        let linked = topology.linked_relays().collect_vec();
         for kind in 0..2 {
             let mut numbers = BTreeMap::new();
             first_region = groups.len();
-            for relay in topology.nodes().filter(|node| node.is_relay()) {
+            for &relay in &linked {
                 let name = labels.0.get(&relay).map_or("", |label| [&label.provider, &label.region][kind]);
                 let number = *numbers.entry(Label::fold(name)).or_insert(groups.len());
                 if number == groups.len() {
@@ -118,25 +126,45 @@ impl Checkup {
             }
         }
         let (rng, paths) = (ChaCha8Rng::seed_from_u64(seed), Paths::new(topology));
-        let (checks, doubts, repeat, overview) = Default::default();
+        let (checks, doubts, repeat, lopsided_checks, overview) = Default::default();
         let credit = RESERVE + SPARE_MAX;
-        Checkup { rng, paths, round: 0, credit, relays, groups, first_region, checks, doubts, repeat, overview }
+        Checkup {
+            rng,
+            paths,
+            round: 0,
+            credit,
+            linked,
+            relays,
+            groups,
+            first_region,
+            checks,
+            doubts,
+            repeat,
+            lopsided_checks,
+            overview,
+        }
     }
 
     /// `suspected` are the relays that the stream's own rare losses point to.
     pub fn handle_round(&mut self, sightings: Sightings, suspected: &[NodeId]) {
-        let (Sightings { checks, heard, convicted }, count) = (sightings, self.relays.len());
+        let Sightings { checks, mut heard, convicted } = sightings;
         self.round += 1;
         self.checks.retain(|(round, _)| round + LONG_ROUNDS > self.round);
         // The topology may have changed under the others.
-        let checks = checks.into_iter().filter(|check| check.path.iter().all(|node| node.index() < count));
+        let is_linked = |node: &NodeId| self.linked.binary_search(node).is_ok();
+        let checks = checks.into_iter().filter(|check| check.path.iter().all(|it| !it.is_relay() || is_linked(it)));
+        heard.retain(is_linked);
         let old_count = self.checks.len();
         self.checks.extend(checks.map(|check| (self.round, check)));
         let crossings = self.crossings();
         for (index, crossings) in crossings.iter().enumerate().skip(old_count) {
             self.handle_check(self.checks[index].1.clone(), crossings);
         }
-        heard.into_iter().filter(|it| it.is_relay() && it.index() < count).for_each(|relay| self.handle_heard(relay));
+        heard.into_iter().for_each(|relay| self.handle_heard(relay));
+        let recent = self.checks.iter().zip(&crossings).filter(|((round, _), _)| round + PERIOD_ROUNDS > self.round);
+        let recent = recent.flat_map(|(_, crossings)| crossings).map(|crossing| crossing.fate == Fate::Lost);
+        let is_lopsided = CHECKS_PER_WITNESS * recent.clone().filter(|&is_lost| is_lost).count() > recent.count();
+        self.lopsided_checks = is_lopsided.then(|| self.lopsided_checks.unwrap_or(0));
         self.judge(&crossings, suspected, &convicted);
     }
 
@@ -150,7 +178,11 @@ impl Checkup {
             let floor = |is_lost| if is_lost { 0.0 } else { RESERVE / 2.0 };
             let doubt = self.doubts.iter().position(|&(_, is_lost)| self.credit >= 1.0 + floor(is_lost) && !is_routine);
             let path = match doubt.and_then(|index| self.doubts.remove(index)) {
-                Some((relay, _)) => self.path_over(relay),
+                Some((relay, is_lost)) => {
+                    let witness = if is_lost { self.poll_witness() } else { None };
+                    self.doubts.extend(witness.map(|_| (relay, is_lost)));
+                    self.path_over(witness.unwrap_or(relay))
+                }
                 None if self.credit >= 1.0 + RESERVE => self.repeat.take().or_else(|| {
                     self.repeat = self.stalest().and_then(|relay| self.path_over(relay));
                     self.repeat.clone()
@@ -259,7 +291,7 @@ impl Checkup {
         let is_explained = |it: &Suspect| matches!(*it, Suspect::Node(node) if self.relays[node.index()].news.is_down);
         let peers = |suspect| match suspect {
             Suspect::Group(_) => self.groups.len(),
-            Suspect::Node(node) if node.is_relay() => self.relays.len(),
+            Suspect::Node(node) if node.is_relay() => self.linked.len() + 2,
             Suspect::Node(_) => 2,
         };
         // One machine that is late may only be waiting for a core, as all do now and then.
@@ -302,12 +334,12 @@ impl Checkup {
             group.news.is_down |= group.missing.len() >= SAMPLE_RELAYS.min(three_quarters(group.relays.len()))
                 && group.missing.iter().any(|relay| self.relays[relay.index()].news.is_down);
         }
-        for (index, relay) in self.relays.iter_mut().enumerate() {
-            let node = NodeId::from_index(index);
+        for &node in &self.linked {
+            let relay = &mut self.relays[node.index()];
             relay.state = match () {
                 _ if convicted.contains(&node) => State::Convicted,
                 _ if relay.news.is_down => State::Down,
-                _ if node.is_relay() && relay.groups.iter().any(|&it| self.groups[it].news.is_down) => State::Down,
+                _ if relay.groups.iter().any(|&it| self.groups[it].news.is_down) => State::Down,
                 _ if failing.contains(&node) || suspected.contains(&node) => State::Degraded,
                 _ if relay.groups.iter().any(|&it| self.groups[it].news.unanswered >= UNANSWERED_MAX) => State::Unknown,
                 _ if relay.news.heard_in > 0 && relay.misses < MISSES_MIN => State::Up,
@@ -334,8 +366,7 @@ impl Checkup {
         let worst = |numbers: std::ops::Range<usize>| {
             numbers.filter_map(row).sorted_by_key(|row| Reverse(row.rank())).take(LISTED_MAX).collect()
         };
-        let relays = (0..self.relays.len()).map(NodeId::from_index).filter(|node| node.is_relay());
-        let rows = relays.map(|relay| RelayRow { relay, state: self.state(relay) });
+        let rows = self.linked.iter().map(|&relay| RelayRow { relay, state: self.state(relay) });
         let troubled = rows.clone().filter(|row| row.state.is_trouble());
         Overview {
             relays: rows.map(|row| row.state).collect(),
@@ -354,6 +385,16 @@ impl Checkup {
         relays
             .copied()
             .min_by_key(|relay| (self.state(*relay) == State::Convicted, age(self.relays[relay.index()].news)))
+    }
+
+    /// The relay with the best news, if it is a witness's turn.
+    fn poll_witness(&mut self) -> Option<NodeId> {
+        let count = self.lopsided_checks.as_mut()?;
+        *count += 1;
+        count.is_multiple_of(CHECKS_PER_WITNESS).then_some(())?;
+        let sample = self.linked.choose_multiple(&mut self.rng, CANDIDATES_MAX).copied();
+        let sound = sample.filter(|&relay| self.state(relay) == State::Up && self.relays[relay.index()].misses == 0);
+        sound.max_by_key(|relay| self.relays[relay.index()].news.heard_in)
     }
 
     fn path_over(&mut self, node: NodeId) -> Option<Vec<NodeId>> {

@@ -14,6 +14,8 @@ struct World {
     rng: ChaCha8Rng,
     load: f64,
     convicted: BTreeSet<NodeId>,
+    /// The relay that the stream's own packets take.
+    in_use: Option<NodeId>,
     due: BTreeMap<u64, Vec<Check>>,
     sent: usize,
 }
@@ -41,8 +43,29 @@ impl World {
             (relay, Label { name: relay.to_string(), region, provider })
         };
         let labels = Labels((0..relays).map(NodeId::relay).map(label).collect());
-        let (convicted, due, sent) = Default::default();
-        World { checkup: Checkup::new(&Topology { relays, links }, &labels, seed), rng, load, convicted, due, sent }
+        let (convicted, in_use, due, sent) = Default::default();
+        World {
+            checkup: Checkup::new(&Topology { relays, links }, &labels, seed),
+            rng,
+            load,
+            convicted,
+            in_use,
+            due,
+            sent,
+        }
+    }
+
+    /// Relays at these providers. The first so many link the two ends, and the others have been removed.
+    fn abreast(providers: &[usize], linked: u32, load: f64, seed: u64) -> World {
+        let links = (0..linked).map(NodeId::relay).flat_map(|it| [(NodeId::SENDER, it), (it, NodeId::RECEIVER)]);
+        let label = |(relay, provider): (NodeId, _)| {
+            (relay, Label { name: relay.to_string(), region: String::new(), provider: format!("p{provider}") })
+        };
+        let labels = Labels((0..).map(NodeId::relay).zip(providers).map(label).collect());
+        let topology = Topology { relays: providers.len() as u32, links: links.collect() };
+        let mut world = World { checkup: Checkup::new(&topology, &labels, seed), ..World::new(LAYERS, load, seed) };
+        assert_eq!(world.run(15, |_, _| Fate::Passed), BTreeSet::new());
+        world
     }
 
     /// `fate` is given a link and a random number. Returns the providers and regions that were ever in trouble.
@@ -60,7 +83,8 @@ impl World {
                 self.sent += 1;
             }
             let checks = self.due.remove(&self.checkup.round).unwrap_or_default();
-            let heard = checks.iter().flat_map(|check| &check.path[..=check.round_trips.len()]).copied().collect();
+            let heard = checks.iter().flat_map(|check| &check.path[..=check.round_trips.len()]);
+            let heard = heard.copied().chain(self.in_use).collect();
             self.checkup.handle_round(Sightings { checks, heard, convicted: self.convicted.clone() }, &[]);
             let Overview { providers, regions, .. } = self.checkup.overview();
             named.extend(providers.iter().filter(|it| it.state.is_trouble()).map(|it| it.name.clone()));
@@ -197,5 +221,25 @@ fn an_idle_stream_pays_the_same_for_any_mesh_and_any_trouble() {
         let mut world = World::new(relays, 0.0, 0);
         world.run(500, |_, luck| if luck < 0.3 { Fate::Lost } else { Fate::Passed });
         assert!((250..=540).contains(&world.sent), "{}", world.sent);
+    }
+}
+
+#[test]
+fn removed_relays_are_not_counted_and_hide_no_dark_provider() {
+    let mut world = World::abreast(&[0, 0, 0, 0, 7, 7, 7, 7, 7, 7], 8, FLOWING, 0);
+    assert_eq!((world.checkup.overview().relays.up, world.checkup.overview().relays.total()), (8, 8));
+    world.run(20, |link, _| if link.iter().any(|it| it.index() >= 6) { Fate::Lost } else { Fate::Passed });
+    assert_eq!(world.worst(), ("p7", State::Down));
+}
+
+#[test]
+fn an_idle_stream_names_a_dark_provider_or_relay_of_a_small_mesh() {
+    let meshes: [&[usize]; 4] = [&[0, 0, 0, 0, 7, 7, 7, 7], &[0, 0, 1, 1, 7, 7], &[0, 1, 7], &[0, 7]];
+    for (providers, seed) in itertools::iproduct!(meshes, 0..20) {
+        let mut world = World::abreast(providers, providers.len() as u32, 0.0, seed);
+        world.in_use = Some(NodeId::relay(0));
+        let is_dark = |node: &NodeId| node.is_relay() && providers[node.index() - 2] == 7;
+        let named = world.run(30, |link, _| if link.iter().any(is_dark) { Fate::Lost } else { Fate::Passed });
+        assert_eq!((world.worst(), named), (("p7", State::Down), ["p7".into()].into()), "{providers:?} {seed}");
     }
 }
