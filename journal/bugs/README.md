@@ -33,7 +33,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | security | [a node that is resumed from a snapshot of its memory repeats itself](memory-snapshot-repeats-serials.md) until its clock is right | **none** that fails | partly mended |
 | security | [a single end without the `revoked` list admits revoked clients](playbook-gives-a-new-member-no-revocations.md) | **none** | members compare their lists; the two ends may have different authorities |
-| security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md) | `nor_anything_that_it_has_stored` | a mend stopped moved groups, and was undone; its entry has the next try |
+| security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md), if all who know are silent | `nor_if_they_are_silent_and_it_has_never_stopped` | mended if any of them answers; the rest looks like a move beside a dead relay |
 | security, as a limit | [no forward secrecy](../membership-lineage.md) | **none** | not tried; it needs a fresh exchange in the ends' handshake |
 | security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | **none** | not tried |
 | slow | [memory still grows after 30 minutes of a moving attack, lone stalls reach 0.7 s, and a robbed sender falls behind](../steady-state.md#the-targets) | **none**; `bench/soak` measures it | trace the stalls near 400, 820 and 1,640 s |

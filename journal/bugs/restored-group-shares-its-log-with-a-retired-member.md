@@ -7,8 +7,8 @@ And if the neighbours that knew were silent, the stolen member ended the others'
 
 **Cause.** The wait for the neighbours' word held only the mesh. The group's own connections were open from the start, and any one peer could say that the group had had that word.
 
-**A fix that was undone.** It is kept as [a patch](../patches/restored-member-stays-out.patch). A member that runs on copies heeds no frame of its group until its wait is over, which a withdrawal prevents. So it can neither vote nor lead, and nobody gets its log.
-It takes the group's word only from more than half of its peers, and passes it on only then. That is more than can have been stolen from a group that went on.
+**The first fix.** A member that runs on copies heeded no frame of its group until its wait is over, which a withdrawal prevents. So it could neither vote nor lead, and nobody got its log.
+It took the group's word only from more than half of its peers, and passed it on only then. That is more than can have been stolen from a group that went on.
 
 | Option | Why not |
 |---|---|
@@ -23,5 +23,20 @@ It takes the group's word only from more than half of its peers, and passes it o
 
 Under attack some neighbour is always silent, and a move is routine. The hole takes a stolen member, a withdrawal by hand and a restore of the others from before it, and gives away only what was stored.
 
-**Still open, with a fix left to try:** the patch, with a member that ceases to count as restored once it has been informed, and that takes a running leader's word. `nor_anything_that_it_has_stored` in
-`crates/scree/tests/plain/withdrawals.rs` is expected to fail.
+**The second fix.** Such a member still heeds no frame until its wait is over. There are now two words that end its wait for silent neighbours, and neither outweighs a withdrawal that a neighbour shows.
+
+| Word | Who has it | How many are needed |
+|---|---|---|
+| A leader was informed | Each member that has run under that leader, or has been told so since | One |
+| This member is informed | Any whose own wait is over, so also a stolen one that was switched on | More than half of the peers |
+
+A stolen machine that has restarted cannot come by the first, since nobody elects it.
+
+**Tests,** in `crates/scree/tests/plain/withdrawals.rs`. `nor_anything_that_it_has_stored` and the next two failed without the fix. The three moves are
+`a_group_that_is_moved_beside_a_dead_neighbour...` and `members_that_are_moved_beside_a_dead_neighbour...`.
+
+**Cost.** A moved member rejoins 3 s later. A group that is moved whole beside a dead relay needs the newest charter at a majority, where one member was enough, and has no leader until then.
+So does a moved majority whose other members have restarted. There is one new message between members, which 0.6.0 drops.
+
+**What remains.** If every neighbour that knows is silent for 3 s, a stolen member that has never stopped, or that lies, still ends the wait. The others then see exactly what they see after a move of both
+followers beside a dead relay, so no rule can stop the one and let the other go on. `nor_if_they_are_silent_and_it_has_never_stopped` is expected to fail. A restore that passes for a restart is not held either.

@@ -160,6 +160,11 @@ impl<R: Role> Parts<R> {
                     self.peers.vetting().handle_trust(from, &its, &Trust::of(&self.papers.charter()));
                 }
                 Ok(Gossip::Informed(its)) => self.follow_informed(its),
+                Ok(Gossip::Informant(its)) if Trust::of(&self.papers.charter()).is_behind(&its) => {}
+                Ok(Gossip::Informant(_)) => {
+                    let peers = self.peers.keys().len();
+                    self.peers.vetting().handle_informant(from, peers);
+                }
                 Ok(Gossip::Admitted) => self.peers.vetting().is_group_admitted = true,
                 Ok(Gossip::Claim) => self.yield_to(from),
                 Ok(Gossip::Kafka(message)) => self.front_end.iter().for_each(|it| it.handle_gossip(&message)),
@@ -223,6 +228,8 @@ impl<R: Role> Parts<R> {
             // First, since only the second lets a peer that has just started be elected.
             if peers.vetting().is_group_informed {
                 peers.gossip_to_all(&Gossip::Informed(Trust::of(&self.papers.charter())));
+            } else if peers.vetting().is_informed {
+                peers.gossip_to_all(&Gossip::Informant(Trust::of(&self.papers.charter())));
             }
             if peers.vetting().is_group_admitted {
                 peers.gossip_to_all(&Gossip::Admitted);

@@ -53,6 +53,8 @@ pub enum Gossip {
     Access(NodeId, String),
     /// See [`Vetting::is_group_admitted`].
     Admitted,
+    /// See [`Vetting::handle_informant`].
+    Informant(Trust),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

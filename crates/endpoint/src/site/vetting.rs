@@ -4,6 +4,8 @@
 //! that could elect it has a member that knows better.
 //!
 //! Nor does it wait for its neighbours' word if its group has had theirs, since it may be elected at any moment.
+//!
+//! One that runs on copies may have peers that were retired since, so it takes no part until its own wait is over.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,6 +31,8 @@ pub struct Vetting {
     /// It runs on copies of its folders. The member that vouches may then be one that was retired since, so that word
     /// only ends its wait for silent neighbours.
     pub is_restored: bool,
+    /// The peers that say that they have had their neighbours' word.
+    informants: BTreeSet<[u8; 32]>,
     /// A leader has had that word, which has then admitted the other end.
     pub is_group_informed: bool,
     /// The other end has admitted a leader of this group, by the word of a process that still runs or that has told one.
@@ -50,7 +54,7 @@ impl Trust {
 
 impl Vetting {
     pub fn handle_trust(&mut self, peer: PublicKey, its: &Trust, own: &Trust) {
-        if self.heeds(&peer) || !own.is_behind(its) {
+        if self.heeded.contains(&peer.0) || !own.is_behind(its) {
             self.heeded.insert(peer.0);
             self.ahead.remove(&peer.0);
         } else {
@@ -63,9 +67,20 @@ impl Vetting {
         self.is_group_informed |= self.is_informed;
     }
 
+    /// One of so many `peers` has had its own neighbours' word, which a retired machine can say too. More than half of
+    /// them cannot have been retired from a group that went on, so they stand for a leader that cannot be elected yet.
+    pub fn handle_informant(&mut self, peer: PublicKey, peers: usize) {
+        self.informants.insert(peer.0);
+        self.is_group_informed |= self.stays_out() && self.informants.len() > peers / 2;
+    }
+
     /// Whether that peer's frames may reach the member.
     pub fn heeds(&self, peer: &PublicKey) -> bool {
-        self.heeded.contains(&peer.0)
+        self.heeded.contains(&peer.0) && !self.stays_out()
+    }
+
+    pub fn stays_out(&self) -> bool {
+        self.is_restored && !self.is_informed
     }
 
     /// The charter that the member waits for, if it has only `serial`.

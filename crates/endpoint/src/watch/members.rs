@@ -53,8 +53,13 @@ impl Group {
             return Some(critical("group_waits", words));
         }
         if self.waits_for.is_empty() {
-            let words = "This member knows of no leader. If that lasts, check the network between the members.";
-            return self.leader.is_none().then(|| critical("no_leader", words.to_owned()));
+            let is_held = |it: &&Member| it.findings.iter().any(|finding| finding.reason == "membership_unconfirmed");
+            let advice = match names(self.members.iter().filter(|it| it.name != own).filter(is_held)) {
+                Some(names) => format!("See the status of {names}: a restored member first waits for its neighbours."),
+                None => "If that lasts, check the network between the members.".to_owned(),
+            };
+            let words = format!("This member knows of no leader. {advice}");
+            return self.leader.is_none().then(|| critical("no_leader", words));
         }
         // A minority cannot tell whether the others are down, or have yet to reach it.
         let (caveat, excuse) = match self.may_excuse {

@@ -32,7 +32,7 @@ impl<R: Role> Watch<R> {
             .into_iter()
             .chain(doubt)
             .chain(self.awaited_restart())
-            .chain(others)
+            .chain(others.into_iter().map(|finding| self.unless_staying_out(finding)))
             .chain(self.unproven())
             .chain(self.unreachable())
             .chain(unanswered(unanswered_since))
@@ -42,6 +42,15 @@ impl<R: Role> Watch<R> {
 
     pub fn hears_far_end(&self) -> bool {
         self.samples().survey.as_deref().is_some_and(is_heard)
+    }
+
+    /// Such a member takes its peers for silent, and would advise replacing them.
+    fn unless_staying_out(&self, finding: Finding) -> Finding {
+        if finding.reason != "group_waits" || !self.peers.as_ref().is_some_and(|it| it.vetting().stays_out()) {
+            return finding;
+        }
+        let words = "This member runs on a copy of its folders, and joins its group once it knows the membership.";
+        critical("no_leader", words.to_owned())
     }
 
     /// One that has caught up goes on alone, as in a planned growth.

@@ -457,18 +457,84 @@ fn a_restored_group_gives_nothing_new_to_its_own_member_that_was_retired_by_hand
     assert_eq!(mesh.status(stolen)["synced_through"], 1);
 }
 
+#[test]
+fn nor_anything_that_it_has_stored() {
+    keep_a_message_from_a_stolen_member(Theft::Restarted, &[], PATIENCE);
+}
+
+#[test]
+fn nor_if_that_member_has_never_stopped() {
+    keep_a_message_from_a_stolen_member(Theft::Paused, &[], SILENCE_WAIT * 4);
+}
+
+#[test]
+fn nor_if_the_neighbours_that_know_of_that_member_are_silent() {
+    keep_a_message_from_a_stolen_member(Theft::Restarted, &["r1", "r3"], SILENCE_WAIT * 4);
+}
+
 /// See `journal/bugs/restored-group-shares-its-log-with-a-retired-member.md`.
 #[test]
 #[should_panic(expected = "the stolen member has a stored message")]
-fn nor_anything_that_it_has_stored() {
+fn nor_if_they_are_silent_and_it_has_never_stopped() {
+    keep_a_message_from_a_stolen_member(Theft::Paused, &["r1", "r3"], PATIENCE);
+}
+
+#[derive(PartialEq)]
+enum Theft {
+    Restarted,
+    Paused,
+}
+
+fn keep_a_message_from_a_stolen_member(theft: Theft, silent: &[&str], time: Duration) {
     let (mut mesh, [.., stolen]) = (groups_with_an_office(), RECEIVERS);
     wait_until("it has the first", || mesh.status(stolen)["synced_through"] == 1);
-    mesh.kill(stolen);
-    mesh.succeed("send", "second\n");
-    restore_beside_a_stolen_member(&mut mesh, |mesh| mesh.start(stolen));
-    for _ in 0..PATIENCE.as_secs() {
-        assert_ne!(mesh.status(stolen)["synced_through"], 2, "the stolen member has a stored message");
+    match theft {
+        Theft::Restarted => mesh.kill(stolen),
+        Theft::Paused => mesh.signal(stolen, Signal::STOP),
+    }
+    // More than its connections hold, so that it does not find the last one there.
+    mesh.succeed("send", &format!("{}\n", "x".repeat(60_000)).repeat(if theft == Theft::Paused { 300 } else { 0 }));
+    mesh.succeed("send", "last\n");
+    let last = RECEIVERS[..2].iter().filter_map(|it| mesh.status(it)["synced_through"].as_u64()).max();
+    restore_beside_a_stolen_member(&mut mesh, |mesh| {
+        silent.iter().for_each(|relay| mesh.signal(relay, Signal::STOP));
+        match theft {
+            Theft::Restarted => mesh.start(stolen),
+            Theft::Paused => mesh.signal(stolen, Signal::CONT),
+        }
+    });
+    for _ in 0..time.as_secs() {
+        assert_ne!(mesh.status(stolen)["synced_through"].as_u64(), last, "the stolen member has a stored message");
         thread::sleep(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_group_that_is_moved_beside_a_dead_neighbour_goes_on_once_most_of_it_has_the_newest_charter() {
+    let mut mesh = groups_with_an_office();
+    RECEIVERS.into_iter().chain(["r1"]).for_each(|node| mesh.kill(node));
+    RECEIVERS.into_iter().for_each(|member| start_from_a_copy(&mut mesh, member));
+    let reasons = |member| mesh.status(member)["findings"].to_string();
+    wait_until("they say so", || RECEIVERS.into_iter().all(|it| reasons(it).contains("membership_unconfirmed")));
+    assert!(!reasons(RECEIVERS[0]).contains("group_waits"), "it advises replacing its peers");
+    for member in &RECEIVERS[..2] {
+        mesh.succeed(&format!("install --config {member}/config.toml --charter {member}/charter"), "");
+        mesh.hang_up(member, "reloaded");
+    }
+    mesh.succeed("send", "second\n");
+    mesh.await_whole(RECEIVERS);
+}
+
+#[test]
+fn members_that_are_moved_beside_a_dead_neighbour_take_the_word_of_one_that_stays_and_pass_it_on() {
+    let mut mesh = groups_with_an_office();
+    let [leader, followers @ ..] = mesh.await_whole(RECEIVERS);
+    mesh.kill("r1");
+    for moved in [&followers[..], &[leader], &followers[..]] {
+        moved.iter().for_each(|member| mesh.kill(member));
+        moved.iter().for_each(|member| start_from_a_copy(&mut mesh, member));
+        mesh.succeed("send", "more\n");
+        mesh.await_whole(RECEIVERS);
     }
 }
 
