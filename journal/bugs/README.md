@@ -246,6 +246,7 @@ A bug is fixed unless it is [listed above](#open).
 - [`systemctl reload` sent no signal beside a dead disk](reload-revokes-nothing-beside-a-dead-disk.md)
 - [A replaced receiver told Kafka's consumers an old end](replaced-receiver-tells-kafka-an-old-end.md)
 - [A restored end trusted a key that was retired by hand](restored-end-trusts-a-key-retired-by-hand.md)
+- [A restart beside a dead link left a group without a leader](restart-beside-a-dead-link-stops-a-group.md)
 - [The hint to resume did not survive a shell](resume-hint-does-not-survive-a-shell.md)
 - [A retired group drew clients from the live one](retired-group-draws-clients.md)
 - [A returning sender group set nothing aside](returning-group-sets-nothing-aside.md)

@@ -33,6 +33,8 @@ pub const HANDOVER_TICKS: u64 = 50;
 pub const STUCK_TICKS: u64 = 300;
 /// For how long it then leaves the election to the others, although its log is the longest.
 pub const ABSTAIN_TICKS: u64 = 200;
+/// Members that could elect a leader, and hold no election for this long, do not hear each other.
+pub const DEADLOCK_TICKS: u64 = 300;
 /// For how long a leader bears a worse disk than a peer's.
 pub const PATIENCE_DISK: Patience = Patience { min: 100, max: 3200 };
 /// The same for silence. The least is longer than one member may be behind another in redialling, when the whole site's

@@ -7,7 +7,9 @@ use super::peer::{Grant, is_within};
 use super::timeout::Timeout;
 use super::{Member, Refusal};
 use crate::entry::{Point, Rank};
-use crate::limits::{ABSTAIN_TICKS, ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, NUMBER_MAX, STAND_ASIDE_TICKS, TURN_TICKS};
+use crate::limits::{
+    ABSTAIN_TICKS, DEADLOCK_TICKS, ELECTION_DOUBLINGS_MAX, ELECTION_TICKS, NUMBER_MAX, STAND_ASIDE_TICKS, TURN_TICKS,
+};
 use crate::replica::{Barrier, Cargo, Id, Round};
 use crate::roster::Seat;
 use crate::wire::{Body, Campaign, Header};
@@ -23,6 +25,10 @@ pub struct Election {
     lost_campaigns: u32,
     leader_heard_at: Option<u64>,
     abstained_at: Option<u64>,
+    /// For how long it has seen neither a leader nor a new term.
+    idle_ticks: u64,
+    /// The part of that since a majority has been sound.
+    sound_ticks: u64,
     /// A bit for each seat that the operator has told this member to do without. It is never stored.
     excused: u8,
 }
@@ -73,6 +79,10 @@ impl Member {
         if !self.is_term_synced() {
             return;
         }
+        let is_sound = self.sound_members() >= self.config.roster.majority();
+        self.election.idle_ticks += 1;
+        self.election.sound_ticks =
+            if is_sound { (self.election.sound_ticks + 1).min(self.election.idle_ticks) } else { 0 };
         self.election.ticks_left = self.election.ticks_left.saturating_sub(1);
         if self.election.ticks_left > 0 {
             return;
@@ -95,6 +105,7 @@ impl Member {
 
     pub(super) fn note_leader(&mut self, leader: Seat) {
         (self.election.leader_heard_at, self.election.lost_campaigns) = (Some(self.tick), 0);
+        self.election.idle_ticks = 0;
         self.election.ticks_left = self.election.timeout.ticks() + self.ticks_until_turn(leader);
         self.peers[leader].has_led = true;
     }
@@ -102,7 +113,7 @@ impl Member {
     pub(super) fn note_term(&mut self) {
         let term = self.replica.term();
         if std::mem::replace(&mut self.election.term, term) != term {
-            self.election.term_stored = self.replica.writes.barrier();
+            (self.election.term_stored, self.election.idle_ticks) = (self.replica.writes.barrier(), 0);
             self.restart_timer();
         }
         if self.leader().is_some() && self.replica.is_current() && self.replica.committed().term == term {
@@ -217,9 +228,16 @@ impl Member {
         let outranks_them =
             !self.replica.is_current() && sound.all(|seat| self.peers[seat].end().is_some_and(is_outranked));
         if self.sound_members() >= self.config.roster.majority() && !outranks_them {
-            return self.replica.is_current();
+            // It may be the only one that hears them all.
+            let has_waited = self.election.sound_ticks >= DEADLOCK_TICKS;
+            return self.replica.is_current() || has_waited && self.may_elect_cold();
         }
         self.may_elect_cold()
+    }
+
+    /// Whatever its log, this member has not been elected, nor has any other.
+    pub(super) fn is_deadlocked(&self) -> bool {
+        self.leader().is_none() && self.election.idle_ticks >= DEADLOCK_TICKS
     }
 
     /// This leader can commit nothing, not even a newcomer's entry. After a cold election that one would count. If that

@@ -4,6 +4,9 @@
 //! the candidate's end. So the candidate gets no other log than an undamaged voter could have won with.
 //!
 //! A candidate that has missed an election may end in entries that the voter's log has replaced. It drops those first.
+//!
+//! In the same way, a member that has long failed to be elected gives a candidate the end of its sound log. That one may
+//! be alone in hearing all the others.
 
 use std::iter::successors;
 
@@ -98,7 +101,9 @@ impl Member {
         }
         let mut bytes = 0;
         let fits = |entry: &Entry| (bytes < APPEND_BYTES, bytes += entry.bytes()).0;
-        let given = self.stranded_after(after).take(APPEND_ENTRIES_MAX).take_while(fits);
+        let mut stranded = self.stranded_after(after).peekable();
+        let sound = stranded.peek().is_none().then(|| self.sound_after(after)).into_iter().flatten();
+        let given = stranded.chain(sound).take(APPEND_ENTRIES_MAX).take_while(fits);
         let (entries, blobs): (Vec<_>, _) = given.map(|entry| (entry.kind, entry.body)).unzip();
         let has_any = !entries.is_empty();
         if has_any {
@@ -114,6 +119,13 @@ impl Member {
         if !entries.is_empty() && !self.replica.tail().is_adopting() {
             self.replica.restore(entries.into_iter());
         }
+    }
+
+    fn sound_after(&self, point: Point) -> impl Iterator<Item = Entry> {
+        let tail = self.replica.tail();
+        let is_due = self.is_deadlocked() && tail.holds(point);
+        let entries = (point.index + 1..).map_while(move |index| tail.entry(index).filter(|_| is_due));
+        entries.take_while(|entry| may_be_given(entry, self.replica.term())).cloned()
     }
 
     fn stranded_after(&self, point: Point) -> impl Iterator<Item = Entry> {

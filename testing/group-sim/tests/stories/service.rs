@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use scree_base::Lane;
 use scree_group::{Event, Introduction, NOTE_BYTES_MAX, RecoveryEpoch, Refusal, SOFT_STATE_BYTES_MAX, Standing};
-use scree_group_sim::World;
+use scree_group_sim::{Fate, World};
 use scree_log::RECORD_BYTES_MAX;
 
 use crate::{commit, cut_off, ends_with, tell};
@@ -157,4 +157,29 @@ fn the_report_gives_each_lag_and_how_many_more_may_fail() {
         }
         assert!(world.member(hung).report().disk_failure.is_some());
     });
+}
+
+/// Only `hub` hears both others, and it lacks what the leader has taken since it stopped.
+fn restart_beside_a_dead_link(world: &mut World, hub: usize, dead: &[(usize, usize)]) {
+    world.network.cuts.extend(dead);
+    world.run(1000);
+    let accepted = commit(world, &[0, 1, 2]);
+    let leader = world.leader().unwrap();
+    world.network.filter(move |_, to, _| if to == hub { Fate::Drop } else { Fate::Pass });
+    world.propose(leader, 1).unwrap();
+    world.run(1);
+    world.cut_power(hub);
+    world.run(500);
+    world.network.filter(|_, _, _| Fate::Pass);
+    world.start(hub);
+    world.commit_among(&[0, 1, 2], 10_000).expect("the group has no leader");
+    ends_with(world, accepted);
+}
+
+#[test]
+fn a_member_that_restarts_between_two_that_do_not_hear_each_other_is_elected() {
+    tell(|world, [leader, a, b]| restart_beside_a_dead_link(world, leader, &[(a, b), (b, a)]));
+    tell(|world, [leader, a, b]| restart_beside_a_dead_link(world, leader, &[(a, b)]));
+    tell(|world, [leader, hub, b]| restart_beside_a_dead_link(world, hub, &[(leader, b), (b, leader)]));
+    tell(|world, [leader, hub, b]| restart_beside_a_dead_link(world, hub, &[(b, leader)]));
 }
