@@ -256,6 +256,7 @@ A bug is fixed unless it is [listed above](#open).
 - [`scree send` renewed deadlines behind a backlog](send-renews-deadlines-behind-a-backlog.md)
 - [Messages that only the receiver kept passed for redundant](single-copy-passes-for-redundant.md)
 - [The status hid how long ago the log was last read](status-hides-an-old-scan.md)
+- [A silent member held up the readers of a group that had started without the sender](silent-member-holds-up-readers.md)
 - [Stopping a gateway killed the daemons that its commands had started](stop-kills-daemons.md)
 - [A stopped helper gave a command to two gateways](stopped-helper-ends-a-lease.md)
 - [A stopped stream aged, and was pruned unread](stopped-stream-ages-and-is-pruned-unread.md)

@@ -15,4 +15,11 @@ Asking for an admission in each term would be stricter, but a failover while the
 
 **Cost.** A new message between members, which 0.6.0 drops. A group that has started as a whole while the far end is away cannot be reached through HAProxy, like a single end.
 
-**What remains.** An old group that was cut off, and has never stopped, still takes itself for admitted.
+## One that has never stopped
+
+An old group that was cut off still takes itself for admitted, and drew a running producer with each of its elections. A claim to lead now comes with the serial of the group's roster, or of a single end's charter,
+and the client passes over a claim whose serial is below another's. A successor's is always higher. `of_a_group_that_was_cut_off_and_never_stops` in `crates/scree/tests/plain/procedures/evacuation.rs` failed without that.
+
+A client asks once more when a member begins to lead, so a failover costs it another round trip. Letting the admission lapse while the far end is silent was not built, for the reason above.
+
+**What remains.** HAProxy, Kafka's clients and those of 0.6.0 compare no serials. Only the old machines could turn them away, and nothing tells those that they are retired.

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tonic::Status;
 use tonic::transport::Channel;
+use tonic::{Response, Status};
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
@@ -21,9 +21,14 @@ use crate::reply::{root_cause, screened};
 /// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet. An end that the
 /// far end has not admitted since its start says `UNKNOWN`. It may be retired, so any other goes first.
 pub const LEADER_SERVICE: &str = "scree.v1.Leader";
+/// In the headers of those answers: how new the membership is that the endpoint works under. Of two that lead, the one
+/// with the lower serial has been retired, and was cut off from that news.
+pub const SERIAL_HEADER: &str = "scree-membership-serial";
 
 /// An election is over long before this. A call then fails, so that its client can say what is in the way.
 const LEADER_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A last resort waits so long for the others to answer, of which one may be a dead machine.
+const FIRST_ANSWER_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A member that has restarted may be handed the lead as soon as it has caught up.
 const REDIAL_GAP: Duration = Duration::from_millis(100);
 const UNHEARD: &str = "it does not answer";
@@ -39,6 +44,8 @@ struct Claim {
     /// It outlasts a lost connection, so that a leader which wakes from a pause does not pass for the newest.
     leads_since: Option<Instant>,
     is_last_resort: bool,
+    /// As of its last claim to lead. See [`SERIAL_HEADER`], which 0.6.0 does not send.
+    serial: Option<u64>,
     /// Why the member cannot be heard.
     failure: Option<String>,
     /// The client's connections to it for calls.
@@ -61,6 +68,7 @@ impl Leadership {
             address,
             leads_since: None,
             is_last_resort: false,
+            serial: None,
             failure: Some(UNHEARD.to_owned()),
             uses: 0,
             lapses: 0,
@@ -74,9 +82,11 @@ impl Leadership {
     /// Its index among the members.
     pub async fn leader(&self) -> io::Result<usize> {
         let mut claims = self.claims.subscribe();
-        let _ = timeout(LEADER_WAIT_MAX, claims.wait_for(|claims| newest(claims).is_some())).await;
+        let _ = timeout(FIRST_ANSWER_WAIT_MAX, claims.wait_for(|claims| newest(claims).is_some())).await;
+        let rest = LEADER_WAIT_MAX - FIRST_ANSWER_WAIT_MAX;
+        let _ = timeout(rest, claims.wait_for(|claims| newest_heard(claims).is_some())).await;
         let claims = claims.borrow();
-        newest(&claims).ok_or_else(|| {
+        newest_heard(&claims).ok_or_else(|| {
             let state = |claim: &Claim| format!("{}: {}", claim.address, claim.failure.as_deref().unwrap_or("it runs"));
             io::Error::other(format!("no member leads ({})", Vec::from_iter(claims.iter().map(state)).join("; ")))
         })
@@ -120,9 +130,15 @@ fn is_spared(claims: &[Claim], member: usize) -> bool {
 }
 
 fn newest(claims: &[Claim]) -> Option<usize> {
-    let heard = claims.iter().enumerate().filter(|(_, claim)| claim.failure.is_none());
     let are_all_asked = claims.iter().all(|claim| claim.failure.as_deref() != Some(UNHEARD));
-    let candidates = heard.filter(|(_, claim)| claim.leads_since.is_some() || claim.is_last_resort && are_all_asked);
+    newest_heard(claims).filter(|&index| are_all_asked || claims[index].leads_since.is_some())
+}
+
+fn newest_heard(claims: &[Claim]) -> Option<usize> {
+    let heard = claims.iter().enumerate().filter(|(_, claim)| claim.failure.is_none());
+    let highest = heard.clone().filter_map(|(_, claim)| claim.leads_since.and(claim.serial)).max();
+    let leads = |claim: &Claim| claim.leads_since.is_some() && (claim.serial.is_none() || claim.serial == highest);
+    let candidates = heard.filter(|(_, claim)| leads(claim) || claim.is_last_resort);
     candidates.map(|(index, claim)| ((claim.leads_since, claim.uses > 0), index)).max().map(|(_, index)| index)
 }
 
@@ -142,10 +158,17 @@ async fn listen(channel: Channel, claims: &watch::Sender<Vec<Claim>>, index: usi
     let mut health = HealthClient::new(screened(channel));
     loop {
         let call = async {
-            let mut answers = health.watch(HealthCheckRequest { service: LEADER_SERVICE.into() }).await?.into_inner();
+            let question = HealthCheckRequest { service: LEADER_SERVICE.into() };
+            let answers = health.watch(question.clone()).await?;
+            let (mut serial, mut answers, mut is_first) = (serial_in(&answers), answers.into_inner(), true);
             while let Some(answer) = answers.message().await? {
+                let leads = answer.status() == ServingStatus::Serving;
+                if !std::mem::take(&mut is_first) && leads && serial.is_some() {
+                    serial = health.check(question.clone()).await.ok().as_ref().and_then(serial_in);
+                }
                 claims.send_modify(|claims| {
-                    let (claim, leads) = (&mut claims[index], answer.status() == ServingStatus::Serving);
+                    let claim = &mut claims[index];
+                    claim.serial = serial;
                     claim.leads_since = leads.then(|| claim.leads_since.unwrap_or_else(Instant::now));
                     (claim.failure, claim.is_last_resort) = (None, answer.status() == ServingStatus::Unknown);
                 });
@@ -156,4 +179,8 @@ async fn listen(channel: Channel, claims: &watch::Sender<Vec<Claim>>, index: usi
         claims.send_modify(|claims| claims[index].failure = Some(failure));
         sleep(REDIAL_GAP).await;
     }
+}
+
+fn serial_in<T>(response: &Response<T>) -> Option<u64> {
+    response.metadata().get(SERIAL_HEADER)?.to_str().ok()?.parse().ok()
 }

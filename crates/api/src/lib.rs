@@ -54,7 +54,7 @@ pub use channel::{
 };
 pub use chosen_stream::NO_SUCH_STREAM;
 pub use control::Pulse;
-pub use leader::LEADER_SERVICE;
+pub use leader::{LEADER_SERVICE, SERIAL_HEADER};
 pub use lease::{generation_of, holder_of, is_fenced};
 pub use line::connect_to_any;
 pub use message::Draft;

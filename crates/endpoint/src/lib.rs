@@ -152,7 +152,7 @@ fn serve(
     let reloader = reloader.start(config, identity, move |config, identity| {
         reloaded.reload(config, identity, &*streams, &mesh_endpoint)
     })?;
-    site::mesh::release_once_informed(&reloader, mesh.handle(), peers)?;
+    site::mesh::release_once_informed(&reloader, mesh.handle(), peers.clone())?;
     if !is_member {
         runtime.spawn(fence::leave_once_passed_over(hosted.clone(), mesh.handle()));
         receiving::farewell::leave_before_termination(config, hosted.clone())?;
@@ -166,7 +166,7 @@ fn serve(
             for_admins(listener, routes).await
         }
     })?;
-    let api = grpc::health::add_to(grpc::services(hosted.clone()), hosted.clone(), node, is_member)?;
+    let api = grpc::health::add_to(grpc::services(hosted.clone()), hosted.clone(), papers.clone(), peers)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let count = (cores / 2).clamp(CLIENT_THREADS_MIN, CLIENT_THREADS_MAX);
     let clients = service::start(endpoint.api, ("clients", count), for_clients, |listener| {

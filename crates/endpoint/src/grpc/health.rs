@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::stream::{self, BoxStream, StreamExt};
-use scree_api::LEADER_SERVICE;
 use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
+use scree_api::{LEADER_SERVICE, SERIAL_HEADER};
 use scree_base::NodeId;
 use tokio::time::{sleep, timeout};
 use tonic::service::Routes;
@@ -16,6 +16,8 @@ use tonic_health::pb::health_server::{self, Health, HealthServer};
 use tonic_health::pb::{FILE_DESCRIPTOR_SET, HealthCheckRequest, HealthCheckResponse};
 
 use crate::hosted::Hosted;
+use crate::papers::Papers;
+use crate::site::peers::Peers;
 use crate::watch::Claim;
 
 /// A thread that hangs sends no news.
@@ -24,14 +26,15 @@ const LOOK_GAP: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 struct Service {
     hosted: Arc<Hosted>,
-    is_member: bool,
+    papers: Papers,
+    peers: Option<Arc<Peers>>,
     /// Those that a client has any use for at this site.
     names: &'static [&'static str],
 }
 
 /// Reflection comes in both the versions that clients ask for.
-pub fn add_to(api: Routes, hosted: Arc<Hosted>, node: NodeId, is_member: bool) -> Result<Routes> {
-    let names: &[_] = match node.end() {
+pub fn add_to(api: Routes, hosted: Arc<Hosted>, papers: Papers, peers: Option<Arc<Peers>>) -> Result<Routes> {
+    let names: &[_] = match papers.charter().node.end() {
         _ if hosted.has_several() => &[sender_server::SERVICE_NAME, receiver_server::SERVICE_NAME],
         NodeId::SENDER => &[sender_server::SERVICE_NAME],
         _ => &[receiver_server::SERVICE_NAME],
@@ -43,7 +46,7 @@ pub fn add_to(api: Routes, hosted: Arc<Hosted>, node: NodeId, is_member: bool) -
             .with_service_name(health_server::SERVICE_NAME);
         names.iter().fold(builder, |builder, &name| builder.with_service_name(name))
     };
-    let health = HealthServer::new(Service { hosted, is_member, names });
+    let health = HealthServer::new(Service { hosted, papers, peers, names });
     Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
 }
 
@@ -52,7 +55,7 @@ impl Health for Service {
     type WatchStream = BoxStream<'static, Result<HealthCheckResponse, Status>>;
 
     async fn check(&self, request: Request<HealthCheckRequest>) -> Result<Response<HealthCheckResponse>, Status> {
-        Ok(Response::new(answer(self.test_for(request)?(self))))
+        Ok(self.respond(answer(self.test_for(request)?(self))))
     }
 
     async fn watch(&self, request: Request<HealthCheckRequest>) -> Result<Response<Self::WatchStream>, Status> {
@@ -67,7 +70,7 @@ impl Health for Service {
                 }
             }
         });
-        Ok(Response::new(changes.boxed()))
+        Ok(self.respond(changes.boxed()))
     }
 }
 
@@ -81,8 +84,16 @@ impl Service {
         }
     }
 
+    /// Members' charters can differ for long, but not their rosters.
+    fn respond<T>(&self, body: T) -> Response<T> {
+        let serial = self.peers.as_ref().map_or_else(|| self.papers.charter().edition.serial, |it| it.roster_serial());
+        let mut response = Response::new(body);
+        response.metadata_mut().insert(SERIAL_HEADER, serial.into());
+        response
+    }
+
     fn claim(&self) -> ServingStatus {
-        let without_main = if self.is_member { Claim::Follows } else { Claim::LastResort };
+        let without_main = if self.peers.is_some() { Claim::Follows } else { Claim::LastResort };
         match self.hosted.claim().unwrap_or(without_main) {
             Claim::Leads => ServingStatus::Serving,
             Claim::LastResort => ServingStatus::Unknown,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -28,6 +29,7 @@ struct Shared {
     hub: Hub,
     is_isolated: Box<dyn Fn() -> bool + Send + Sync>,
     vetting: Mutex<Vetting>,
+    roster_serial: AtomicU64,
 }
 
 /// What members tell each other outside the group's log. It may be lost.
@@ -112,7 +114,8 @@ impl Profile {
 impl Peers {
     /// Those of `main`.
     pub fn new(hub: Hub, is_isolated: impl Fn() -> bool + Send + Sync + 'static) -> Arc<Peers> {
-        let site = Arc::new(Shared { hub, is_isolated: Box::new(is_isolated), vetting: Mutex::default() });
+        let (vetting, roster_serial) = Default::default();
+        let site = Arc::new(Shared { hub, is_isolated: Box::new(is_isolated), vetting, roster_serial });
         Arc::new(Peers { site, log: LogId::default(), transport: OnceLock::new() })
     }
 
@@ -137,8 +140,14 @@ impl Peers {
     }
 
     pub fn set_roster(&self, roster: &Roster) -> io::Result<()> {
+        self.site.roster_serial.fetch_max(roster.serial, Relaxed);
         let transport = self.transport.get().ok_or(io::ErrorKind::NotConnected)?;
         transport.write().expect("nothing panics under this lock").set_roster(roster)
+    }
+
+    /// Of the newest roster that any stream has had.
+    pub fn roster_serial(&self) -> u64 {
+        self.site.roster_serial.load(Relaxed)
     }
 
     pub fn vetting(&self) -> MutexGuard<'_, Vetting> {

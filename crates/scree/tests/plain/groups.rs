@@ -165,6 +165,25 @@ async fn only_the_leader_serves_and_it_ends_its_calls_as_it_steps_down() {
 }
 
 #[test]
+fn a_silent_member_keeps_no_reader_from_a_group_that_has_started_without_the_sender() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", "first\n");
+    mesh.await_ok(&RECEIVERS);
+    SENDERS.into_iter().chain(RECEIVERS).for_each(|member| mesh.kill(member));
+    RECEIVERS.into_iter().for_each(|member| mesh.start(member));
+    let is = |member: &str, state: &str| {
+        let seat = RECEIVERS.iter().position(|it| *it == member).unwrap();
+        mesh.status(member)["group"]["members"][seat]["state"] == state
+    };
+    wait_until("all are current", || RECEIVERS.iter().all(|it| is(it, "leading") || is(it, "following")));
+    let follower = RECEIVERS.into_iter().find(|it| is(it, "following")).unwrap();
+    mesh.signal(follower, Signal::STOP);
+    let output = mesh.run("read --allow-behind", "");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && !said.contains("it does not answer"), "{said}");
+}
+
+#[test]
 fn all_members_restart_in_turn_under_load_and_a_leader_hands_over_first() {
     let mut mesh = Mesh::running_groups();
     let load = Load::start(&mesh, "");

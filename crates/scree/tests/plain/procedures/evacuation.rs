@@ -1,6 +1,8 @@
 //! The sender leaves Tarrow for Halden, and goes back.
 
-use super::site::{Site, above};
+use rustix::process::Signal;
+
+use super::site::{RELAYS, Site, above};
 use crate::groups::SENDERS;
 use crate::mesh::wait_until;
 
@@ -40,6 +42,23 @@ fn of_a_single_sender_that_is_already_gone() {
 #[test]
 fn of_a_group_that_is_already_gone() {
     already_gone(3);
+}
+
+#[test]
+fn of_a_group_that_was_cut_off_and_never_stops() {
+    let (mut site, tarrow, halden) = prepare(3);
+    site.under_load(|site| {
+        tarrow.iter().for_each(|machine| site.mesh.signal(machine, Signal::STOP));
+        sign_moves(site, halden, "link");
+        take_over(site, halden);
+        // Or their open calls would tell it.
+        RELAYS.into_iter().for_each(|relay| site.mesh.kill(relay));
+        tarrow.iter().for_each(|machine| site.mesh.signal(machine, Signal::CONT));
+        RELAYS.into_iter().for_each(|relay| site.mesh.start(relay));
+        let hand_over = format!("group handover {}", site.mesh.at(tarrow));
+        wait_until("it has a new leader", || site.mesh.run(&hand_over, "").status.success());
+        site.flows();
+    });
 }
 
 #[test]
