@@ -20,3 +20,9 @@ A single endpoint now notes its keys in its anchor, also those of a rotation. A 
 
 An anchor that only 0.4.0 has used names no key, and has to be moved aside by hand, as the guide says.
 A sender that is replaced in place, has lost its data folder and grows, all before one start, likewise leaves its unsaved messages in the ring. Producers resend them, as after a lost machine.
+
+## On a backup
+
+An independent test brought that machine back with its anchor and a backup of its data folder. It refused to start, since it could not grow whole, and it could no longer run alone.
+A member that cannot be the end that grows now sets aside what only its anchor has, as a site with several streams already did. An anchor of another stream is still refused.
+`so_it_does_on_a_backup_that_its_anchor_has_left_behind_and_keeps_what_only_that_has` failed without that.

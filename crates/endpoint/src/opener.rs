@@ -20,7 +20,7 @@ use crate::admin::{self, Admin};
 use crate::driver::{Driver, Role};
 use crate::folders::OpenLone;
 use crate::folders::data::anchor_path;
-use crate::folders::former_anchor::retire_former_anchor;
+use crate::folders::former_anchor::{bars_a_return, retire_former_anchor};
 use crate::folders::rehearsal::cannot_grow;
 use crate::folders::room::{Floor, Mains};
 use crate::folders::streams::keep_usual_folders;
@@ -135,8 +135,11 @@ impl Opener {
         let open = || Stream::<R>::open(&site, [disk.clone(), anchor.clone()], open_lone);
         let (stream, start) = match open() {
             // The site has grown without this stream, and cannot run alone again.
-            Err(error) if cannot_grow(&error) && self.hosted.has_several() => {
-                tracing::warn!("{error:#}; the other streams have grown, so what its anchor holds is set aside");
+            Err(error)
+                if cannot_grow(&error) && self.hosted.has_several()
+                    || bars_a_return(&error, listed.site_config(), identity) =>
+            {
+                tracing::warn!("{error:#}; the site has grown already, so what its anchor holds is set aside");
                 scree_stream::retire_unused(&*disk, anchor.clone())?;
                 open()
             }

@@ -74,8 +74,8 @@ pub use sender::{
 };
 pub use settings::Settings;
 pub use store::{
-    ANCHORED_FORMATS, Backup, DRAINED, FORMAT, Leftovers, OpenError, RESERVE, Scanned, Store, VouchError,
-    allow_plain_clients, found, found_declared, found_keeping, found_with_id, has_grown, is_lone_anchor, overrule,
-    retire_if_left_over, retire_unused, ring_bytes_max,
+    ANCHORED_FORMATS, Backup, DRAINED, FOREIGN_ANCHOR, FORMAT, Leftovers, OpenError, RESERVE, Scanned, Store,
+    VouchError, allow_plain_clients, found, found_declared, found_keeping, found_with_id, has_grown, is_lone_anchor,
+    overrule, retire_if_left_over, retire_unused, ring_bytes_max,
 };
 pub use token::FencingToken;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use scree_log::Disk;
 use scree_net::Identity;
 use scree_node::{Config, SiteStream, key_file, key_notes};
-use scree_stream::{is_lone_anchor, retire_if_left_over};
+use scree_stream::{FOREIGN_ANCHOR, OpenError, is_lone_anchor, retire_if_left_over};
 
 /// A folder that takes longer to list is unknown.
 pub const LISTING_PATIENCE: Duration = Duration::from_secs(5);
@@ -23,6 +23,12 @@ pub fn retire_former_anchor(
         retire_if_left_over(data, anchor)?;
     }
     Ok(())
+}
+
+/// Whether a member has failed to open only for an anchor that it had as the lone end, which it can never be again.
+pub fn bars_a_return(error: &Error, config: &Config, identity: &Identity) -> bool {
+    matches!(error.downcast_ref(), Some(OpenError::CannotGrow(why)) if *why != FOREIGN_ANCHOR)
+        && (config.node != config.node.end() || is_replaced(config, identity))
 }
 
 /// Whether this machine's anchors have served other keys, and none that it holds. One that is away may have.

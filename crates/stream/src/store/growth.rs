@@ -22,6 +22,8 @@ use crate::checkpoint::Checkpoint;
 use crate::recovery::admission::Outline;
 use crate::recovery::reach::{GroupReach, Seating};
 
+/// One of the reasons for [`OpenError::CannotGrow`].
+pub const FOREIGN_ANCHOR: &str = "its anchor is of another stream";
 /// An empty file in an anchor whose content is in the group's log.
 const RETIRED: &str = "retired";
 /// A lone end's registers that the snapshot replaces. The first says that a folder is a lone end's.
@@ -99,7 +101,7 @@ fn check_whole(lone: &Recovered) -> Result<(), OpenError> {
     let start = lone.checkpoint.as_ref().ok_or(OpenError::CannotGrow("its data folder is empty"))?.mark;
     let end = chain(&lone.batches, start).last().map_or(start, |last| last.end).position;
     if lone.is_foreign {
-        Err(OpenError::CannotGrow("its anchor is of another stream"))
+        Err(OpenError::CannotGrow(FOREIGN_ANCHOR))
     } else if lone.reach > end {
         Err(OpenError::CannotGrow("the newest part of its log is damaged"))
     } else if lone

@@ -4,8 +4,8 @@ use std::fs;
 
 use itertools::Itertools;
 
-use super::site::{OLD_MESSAGES, Site, above};
-use crate::mesh::{lines, wait_until};
+use super::site::{OLD_MESSAGES, RELAYS, Site, above};
+use crate::mesh::{Process, lines, wait_until};
 
 const ENDS: [[&str; 5]; 2] = [
     ["sender", "sender.1", "sender.2", "sender.3", "sender.4"],
@@ -47,6 +47,42 @@ fn a_machine_that_was_once_the_lone_end_takes_the_first_seat_again() {
         site.mesh.succeed(&format!("read --at {}", ENDS[1][..3].iter().map(|it| site.mesh.api(it)).join(",")), "")
             == lines(1..=OLD_MESSAGES)
     );
+}
+
+#[test]
+fn so_it_does_on_a_backup_that_its_anchor_has_left_behind_and_keeps_what_only_that_has() {
+    let (mut site, end @ [first, ..]) = (prepare(1), ENDS[0]);
+    site.start();
+    let [data, anchor, backup, former] =
+        ["data", "config.anchor", "backup", "former"].map(|it| site.mesh.path(first).join(it));
+    site.stop(first);
+    site.mesh.copy_folder(&data, &backup);
+    site.mesh.start(first);
+    site.mesh.succeed("send", &lines(1..=OLD_MESSAGES));
+    RELAYS.into_iter().for_each(|relay| site.mesh.kill(relay));
+    let mut producer = Process::start(&site.mesh, "send");
+    producer.feed("unsaved\n");
+    wait_until("it is accepted", || site.mesh.status(first)["synced_through"] == 2 * OLD_MESSAGES + 1);
+    drop(producer);
+    site.stop(first);
+    fs::rename(&anchor, &former).unwrap();
+    site.empty(first);
+    site.mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    RELAYS.into_iter().chain([first]).for_each(|node| site.mesh.start(node));
+    site.mesh.succeed("send", "later\n");
+    add_two(&mut site, end, 1);
+
+    site.stop(first);
+    for (old, place) in [(&backup, &data), (&former, &anchor)] {
+        fs::remove_dir_all(place).and_then(|()| fs::rename(old, place)).unwrap();
+    }
+    site.sign(&format!("replace {first} --key {}", site.mesh.make_key(first)));
+    site.bring_charter(first, first);
+    site.mesh.run(&format!("publish office/membership --force --wait 0 {}", site.mesh.at(&end[1..3])), "");
+    site.mesh.spawn(first);
+    site.await_words(&end[..3], "`scree salvage --submit`");
+    site.mesh.succeed(&format!("salvage --config sender/config.toml --submit {}", site.mesh.at(&end[..3])), "");
+    assert_eq!(site.mesh.succeed(&format!("read --from {}", 2 * OLD_MESSAGES + 1), ""), "later\nunsaved\n");
 }
 
 #[test]
