@@ -251,6 +251,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A retired group drew clients from the live one](retired-group-draws-clients.md)
 - [A returning sender group set nothing aside](returning-group-sets-nothing-aside.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
+- [`scree salvage` refused a member's anchor](salvage-refuses-a-members-anchor.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)
 - [`scree send` renewed deadlines behind a backlog](send-renews-deadlines-behind-a-backlog.md)

@@ -68,10 +68,11 @@ impl Salvage {
         let mut leftovers = Leftovers::default();
         let set_aside = self.config.as_deref().map(|config| SetAside::read(&self.load(config)?, &mut leftovers));
         let set_aside = set_aside.transpose()?;
+        let mut has_source = set_aside.is_some();
         for path in &self.paths {
             let path = &self.within(path);
             let streams_before = leftovers.streams.len();
-            add_path(path, &mut leftovers).with_context(|| format!("cannot read {}", path.display()))?;
+            has_source |= add_path(path, &mut leftovers).with_context(|| format!("cannot read {}", path.display()))?;
             if leftovers.streams.len() == streams_before && self.stream_id.is_none() {
                 let doubt = format!("nothing shows which stream {} is of", path.display());
                 ensure!(
@@ -82,6 +83,7 @@ impl Salvage {
                 say(&format!("warning: {doubt}"));
             }
         }
+        ensure!(has_source, "a member's anchor holds no messages; give its data folder too");
         for (name, lacked) in &leftovers.damage {
             say(&format!("warning: {name} is damaged at positions {}", lacked.iter().join(", ")));
         }
@@ -242,10 +244,13 @@ fn view(folder: &Path) -> Result<Arc<Overlay>> {
     Ok(Arc::new(Overlay::new(folder, folder::list(folder)?)))
 }
 
-fn add_path(path: &Path, leftovers: &mut Leftovers) -> Result<()> {
+/// Says whether it is of a kind that can have messages.
+fn add_path(path: &Path, leftovers: &mut Leftovers) -> Result<bool> {
     if path.metadata()?.is_dir() {
-        ensure!(leftovers.add_folder(view(path)?)?, "it is neither a data folder nor a single sender's anchor");
-        return Ok(());
+        let is_source = leftovers.add_folder(view(path)?)?;
+        let is_known = is_source || leftovers.add_members_anchor(view(path)?)?;
+        ensure!(is_known, "it is neither a data folder nor a sender's anchor");
+        return Ok(is_source);
     }
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let folder = path.parent().filter(|it| !it.as_os_str().is_empty()).unwrap_or(Path::new("."));
@@ -254,7 +259,7 @@ fn add_path(path: &Path, leftovers: &mut Leftovers) -> Result<()> {
     ensure!(leftovers.add_file(&disk, &name)?, "no log's file has that name, without which it cannot be read");
     // Only its folder says which stream it is of. A file is also given alone because that folder is damaged.
     view(folder).map(|folder| leftovers.note_stream(folder)).ok();
-    Ok(())
+    Ok(true)
 }
 
 /// The messages that are not known to be saved, while that may still change.

@@ -148,6 +148,9 @@ fn the_status_names_the_command_for_what_an_excused_member_has_kept_and_is_good_
     FIRST_RELAYS.into_iter().chain([third]).for_each(|node| mesh.kill(node));
     accept_unsaved(&mesh, excused, ("--resume desk", "open 1\nopen 2\n"), 3);
     [excused, emptied].into_iter().for_each(|node| mesh.kill(node));
+    let listed = mesh.succeed(&format!("salvage {excused}/data {excused}/config.anchor"), "");
+    assert!(listed.contains("desk") && listed.contains("messages 1 to 2"), "{listed}");
+    mesh.fail(&format!("salvage {excused}/config.anchor"), "", "give its data folder too");
     fs::remove_dir_all(mesh.path(emptied).join("data")).unwrap();
     FIRST_RELAYS.into_iter().chain([emptied, third]).for_each(|node| mesh.start(node));
     let at = mesh.at(&SENDERS);

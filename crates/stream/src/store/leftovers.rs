@@ -8,13 +8,15 @@ use scree_log::{Disk, LooseFile, LooseRecords, Record, Ring, Span, Spans};
 
 use super::anchor::Anchor;
 use super::kept::Kept;
+use super::member_anchor::MemberAnchor;
 use super::reach::Reach;
 use super::state::checkpoint_in;
 use super::unsaved::Noted;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::recovery::lineage::Lineage;
-use crate::{Mark, StreamId};
+use crate::recovery::reach::GroupReach;
+use crate::{Mark, Role, StreamId};
 
 /// Opening a register writes it again, so a folder that must not change is given as an [`Overlay`](scree_log::Overlay).
 #[derive(Default)]
@@ -53,6 +55,13 @@ impl Leftovers {
             self.add_ring(disk)?;
         }
         Ok(has_ring || saved_through.is_some() || names.iter().any(|name| LooseFile::from_name(name).is_some()))
+    }
+
+    /// Says whether it is the anchor of a sender's member. That has no messages, and only shows their stream.
+    pub fn add_members_anchor(&mut self, disk: Arc<dyn Disk>) -> io::Result<bool> {
+        let reach = MemberAnchor::open(Role::Sender, disk)?.last.as_ref().and_then(GroupReach::of_label);
+        self.streams.extend(reach.map(|it| it.stream));
+        Ok(reach.is_some())
     }
 
     /// Says whether a segment, or what a cut has left of one, can have that name.
