@@ -33,7 +33,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | security | [a node that is resumed from a snapshot of its memory repeats itself](memory-snapshot-repeats-serials.md) until its clock is right | **none** that fails | partly mended |
 | security | [a single end without the `revoked` list admits revoked clients](playbook-gives-a-new-member-no-revocations.md) | **none** | members compare their lists; the two ends may have different authorities |
-| security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md) | `nor_anything_that_it_has_stored` | a mend stopped moved groups, and was undone; its entry has the next try |
+| security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md), if all who know are silent | `nor_if_they_are_silent_and_it_has_never_stopped` | mended if any of them answers; the rest looks like a move beside a dead relay |
 | security, as a limit | [no forward secrecy](../membership-lineage.md) | **none** | not tried; it needs a fresh exchange in the ends' handshake |
 | security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | **none** | not tried |
 | slow | [memory still grows after 30 minutes of a moving attack, lone stalls reach 0.7 s, and a robbed sender falls behind](../steady-state.md#the-targets) | **none**; `bench/soak` measures it | trace the stalls near 400, 820 and 1,640 s |
@@ -254,15 +254,18 @@ A bug is fixed unless it is [listed above](#open).
 - [`systemctl reload` sent no signal beside a dead disk](reload-revokes-nothing-beside-a-dead-disk.md)
 - [A replaced receiver told Kafka's consumers an old end](replaced-receiver-tells-kafka-an-old-end.md)
 - [A restored end trusted a key that was retired by hand](restored-end-trusts-a-key-retired-by-hand.md)
+- [A restart beside a dead link left a group without a leader](restart-beside-a-dead-link-stops-a-group.md)
 - [The hint to resume did not survive a shell](resume-hint-does-not-survive-a-shell.md)
 - [A retired group drew clients from the live one](retired-group-draws-clients.md)
 - [A returning sender group set nothing aside](returning-group-sets-nothing-aside.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
+- [`scree salvage` refused a member's anchor](salvage-refuses-a-members-anchor.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)
 - [`scree send` renewed deadlines behind a backlog](send-renews-deadlines-behind-a-backlog.md)
 - [Messages that only the receiver kept passed for redundant](single-copy-passes-for-redundant.md)
 - [The status hid how long ago the log was last read](status-hides-an-old-scan.md)
+- [A silent member held up the readers of a group that had started without the sender](silent-member-holds-up-readers.md)
 - [Stopping a gateway killed the daemons that its commands had started](stop-kills-daemons.md)
 - [A stopped helper gave a command to two gateways](stopped-helper-ends-a-lease.md)
 - [A stopped stream aged, and was pruned unread](stopped-stream-ages-and-is-pruned-unread.md)
