@@ -14,7 +14,6 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | `nor_does_it_without_one` | mended [within parity's reach](../local-parity.md), and by `scree scan` |
 | loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | `and_those_that_it_has_listed_while_the_receiver_was_away` | only under a warning, since [the silent cases are mended](evidence-is-lost-without-a-warning.md) |
 | loss | [a Kafka consumer that reconnects while it asks for the latest offset begins late](../readers-starts.md) | `test_a_kafka_consumer_that_reconnects_is_told...` | nothing in its second question shows that it is a repeat |
-| loss | [a look under a pipeline's name lifts its refusal after a rollback](rollback-runbook-skips-commands.md) | `nor_does_a_pipeline_after_a_look_under_its_name` | mended for exclusive gateways |
 | loss | [what only a single receiver keeps has one copy while the status is 0](single-copy-passes-for-redundant.md) | **none** that fails | the status names it, and the scan fails |
 | loss, as a limit | [a cut-off sender, or a replaced majority, accepts what is never output](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | it was never reported as saved, and can be salvaged |
 | loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | **none** | not tried: a neighbour could keep an end's last signed position |
@@ -249,6 +248,7 @@ A bug is fixed unless it is [listed above](#open).
 - [The hint to resume did not survive a shell](resume-hint-does-not-survive-a-shell.md)
 - [A retired group drew clients from the live one](retired-group-draws-clients.md)
 - [A returning sender group set nothing aside](returning-group-sets-nothing-aside.md)
+- [A look under a pipeline's name let it skip commands after a rollback](look-frees-a-pipeline.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)

@@ -20,7 +20,7 @@ Until the name has begun there or earlier, or an operator has confirmed beyond i
 The status lists each name whose last reader was turned away, while the cause holds. It also lists a name that has had a gateway and whose next would be refused, so a restart hides nothing.
 
 An independent test lifted the first bound in two ways: a pipeline's opening confirmation passed for an operator's, and a look under the name cleared it for the gateways too. It also hid the refusal by a restart.
-So a confirmation beyond the bound now has to be `on_purpose`, a read without a lease frees only its like, and the refusal is in the record. Such a look still frees a pipeline, since the two reads are alike.
+So a confirmation beyond the bound now has to be `on_purpose`, a read without a lease frees only its like, and the refusal is in the record.
 
 ## Test
 
@@ -31,4 +31,4 @@ So a confirmation beyond the bound now has to be `on_purpose`, a read without a 
 If a rollback's reach is unknown, a gateway whose store is right needs a `scree confirm`. After a lost site, the status warns until a gateway has begun or the name is reset.
 
 A later test found that an `--exec` reader without a lease was refused its own unconfirmed mark after it had rightly begun before the rollback. It had confirmed that mark as a gateway does.
-Now only an exclusive read does so, as `a_shared_reader_that_has_begun_before_a_rollback...` shows. **Open:** an operator's look under a pipeline's name ends the bound for that pipeline (`nor_does_a_pipeline_after_a_look_under_its_name`).
+It was then served. That refusal is back, since [a look freed a pipeline](look-frees-a-pipeline.md) in the same way.

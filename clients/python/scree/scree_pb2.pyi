@@ -199,13 +199,14 @@ class Message(_message.Message):
     def __init__(self, position: _Optional[int] = ..., producer: _Optional[str] = ..., seq: _Optional[int] = ..., payload: _Optional[bytes] = ..., digest: _Optional[bytes] = ..., accepted_unix_us: _Optional[int] = ..., attributes: _Optional[_Union[Attributes, _Mapping]] = ...) -> None: ...
 
 class ConfirmRequest(_message.Message):
-    __slots__ = ("reader", "position", "after", "fencing_token", "done_earlier", "on_purpose", "stream")
+    __slots__ = ("reader", "position", "after", "fencing_token", "done_earlier", "on_purpose", "from_store", "stream")
     READER_FIELD_NUMBER: _ClassVar[int]
     POSITION_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     FENCING_TOKEN_FIELD_NUMBER: _ClassVar[int]
     DONE_EARLIER_FIELD_NUMBER: _ClassVar[int]
     ON_PURPOSE_FIELD_NUMBER: _ClassVar[int]
+    FROM_STORE_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
     reader: str
     position: int
@@ -213,8 +214,9 @@ class ConfirmRequest(_message.Message):
     fencing_token: str
     done_earlier: bool
     on_purpose: bool
+    from_store: bool
     stream: str
-    def __init__(self, reader: _Optional[str] = ..., position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., fencing_token: _Optional[str] = ..., done_earlier: bool = ..., on_purpose: bool = ..., stream: _Optional[str] = ...) -> None: ...
+    def __init__(self, reader: _Optional[str] = ..., position: _Optional[int] = ..., after: _Optional[_Union[Mark, _Mapping]] = ..., fencing_token: _Optional[str] = ..., done_earlier: bool = ..., on_purpose: bool = ..., from_store: bool = ..., stream: _Optional[str] = ...) -> None: ...
 
 class ConfirmResponse(_message.Message):
     __slots__ = ("stream",)

@@ -446,7 +446,8 @@ impl Feed {
     /// It has the token under which that position was handed out, since a later one would pass fenced work for done.
     fn confirmation(&self, name: &str, position: u64) -> ConfirmRequest {
         let ReadRequest { reader, exclusive, after, fencing_token, from_position, done_through, .. } = &self.request;
-        let done_earlier = *exclusive && name == reader && Some(position) <= *done_through;
+        let from_store = Some(position) <= *done_through;
+        let done_earlier = *exclusive && name == reader && from_store;
         let token = match &self.displaced {
             _ if done_earlier || *exclusive && name != reader => "",
             Some((token, last)) if (*from_position..=*last).contains(&position) => token,
@@ -458,6 +459,7 @@ impl Feed {
             after: after.clone(),
             fencing_token: token.into(),
             done_earlier,
+            from_store,
             ..ConfirmRequest::default()
         }
     }

@@ -60,7 +60,7 @@ pub use producers::{Count, Hashed, ProducerId, RETRYING_SUFFIX};
 pub use progress::do_readers_fit_a_group;
 pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, signing_site, verify_receipt, verify_receipt_of};
-pub use receiver::{Applicant, Appointment, ConfirmError, Place, Receiver};
+pub use receiver::{Applicant, Appointment, ConfirmError, Place, Receiver, UNDONE};
 pub use recovery::admission::Meeting;
 pub use recovery::overrule::{StopId, Uncovered};
 pub use report::{Report, Setback, State, Stop};

@@ -35,8 +35,8 @@ pub struct Record {
 pub struct Bound {
     /// The first position that the rollback has reached.
     pub first: u64,
-    /// A read without a lease has begun before it. That may have been an operator's look, so gateways stay bound.
-    pub is_only_for_gateways: bool,
+    /// A read without a lease has begun before it. That may have been an operator's look, so it frees no store.
+    pub has_had_read: bool,
     /// The last reader has tried to begin beyond it.
     pub has_refused: bool,
 }
@@ -50,7 +50,7 @@ impl Bound {
     }
 
     pub fn stored(self) -> Option<(u64, u64)> {
-        Some((self.first, u64::MAX - u64::from(self.is_only_for_gateways) - 2 * u64::from(self.has_refused)))
+        Some((self.first, u64::MAX - u64::from(self.has_had_read) - 2 * u64::from(self.has_refused)))
     }
 }
 
@@ -58,7 +58,7 @@ impl Record {
     /// Until the name's gateway has begun before it, or the name has confirmed it.
     pub fn bound(&self) -> Option<Bound> {
         let (first, flags) = self.fenced.map(|(first, last)| (first, u64::MAX - last))?;
-        let bound = Bound { first, is_only_for_gateways: flags & 1 > 0, has_refused: flags & 2 > 0 };
+        let bound = Bound { first, has_had_read: flags & 1 > 0, has_refused: flags & 2 > 0 };
         (flags <= BOUND_FLAGS_MAX && self.confirmed < first).then_some(bound)
     }
 

@@ -66,7 +66,7 @@ impl receiver_server::Receiver for Api {
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
         let rights = rights(&request, &request.get_ref().stream);
-        let ConfirmRequest { reader, position, after, fencing_token, done_earlier, on_purpose, stream } =
+        let ConfirmRequest { reader, position, after, fencing_token, done_earlier, on_purpose, from_store, stream } =
             request.into_inner();
         let (after, token) = (after.map(decode_mark).transpose()?.map(|it| it.0), decode_token(fencing_token));
         self.0
@@ -80,6 +80,7 @@ impl receiver_server::Receiver for Api {
                     token,
                     is_done_earlier: done_earlier,
                     is_on_purpose: on_purpose,
+                    is_from_store: from_store,
                 },
             )
             .await

@@ -76,7 +76,8 @@ pub async fn open(service: &Service, rights: Rights, request: Request) -> Result
         rights.require(Right::Confirm(&request.reader))?;
         check_standing(&call, &request).await?;
         if !request.is_exclusive {
-            call.drive(|receiver| receiver.begin_shared_read(&request.reader, request.from_position - 1))??;
+            let (position, stored) = (request.from_position - 1, request.done_through.unwrap_or(u64::MAX));
+            call.drive(|receiver| receiver.begin_shared_read(&request.reader, position, stored))??;
             displaced = Some(call.with_leases(|leases, _| leases.share(Instant::now(), &request.reader))??);
         }
     }

@@ -46,6 +46,7 @@ pub struct Confirmation {
     pub token: Option<String>,
     pub is_done_earlier: bool,
     pub is_on_purpose: bool,
+    pub is_from_store: bool,
 }
 
 impl Service {
@@ -69,7 +70,8 @@ impl Service {
     }
 
     pub async fn confirm(&self, rights: &Rights, confirmation: Confirmation) -> Result<(), CallError> {
-        let Confirmation { reader, position, after, token, is_done_earlier, is_on_purpose } = confirmation;
+        let Confirmation { reader, position, after, token, is_done_earlier, is_on_purpose, is_from_store } =
+            confirmation;
         rights.require(Right::Confirm(&reader))?;
         let call = Call::begin(self).await?;
         let token = token.as_deref().map(FencingToken::parse);
@@ -100,7 +102,7 @@ impl Service {
         let confirm = |leases: &mut Leases, receiver: &mut Receiver| {
             check_lease(leases, receiver).map(|()| {
                 if !is_on_purpose && receiver.check_reader(&reader, position).is_ok() {
-                    receiver.check_shared_done(&reader, position)?;
+                    receiver.check_shared_done(&reader, position, if is_from_store { position } else { 0 })?;
                 }
                 receiver.handle_confirm_after(&reader, position, after)
             })

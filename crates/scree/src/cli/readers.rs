@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use scree_api::v1::{PollRequest, ReadRequest};
 use scree_api::{LEASE, Reader, ReaderClient};
 use tokio::time::timeout;
+use tonic::Status;
 
 use super::lines::Lines;
 use super::place::Place;
@@ -49,7 +50,7 @@ impl Confirm {
                 reader: self.reader.clone(),
                 // That passes even while another holds the lease.
                 exclusive: is_repeat,
-                done_through: Some(position),
+                done_through: is_start.then_some(position),
                 after: mark,
                 fencing_token: token.unwrap_or_default(),
                 ..Default::default()
@@ -67,13 +68,23 @@ impl Confirm {
         }
         let mut places = Places { lines: Lines::of_stdin(), ahead: None };
         // The last client repeats its confirmation while the next line is awaited.
-        let mut last = None;
-        while let Some(place) = places.next(last.is_some()).await? {
-            let context = format!("position {} was not confirmed", place.position);
-            last = Some(confirm(place, last.is_none()).await.map_err(refused).context(context)?);
+        let (mut last, mut is_start) = (Ok(None), true);
+        while let Some(place) = places.next(!is_start).await? {
+            let position = place.position;
+            let outcome = confirm(place, is_start).await;
+            // Only a further line shows that the first was a read's, and not that of a store which is set wrongly.
+            let may_be_read = std::mem::take(&mut is_start) && outcome.as_ref().is_err_and(is_beyond_rollback);
+            last = outcome.map(Some).map_err(refused).with_context(|| format!("position {position} was not confirmed"));
+            if !may_be_read {
+                last = Ok(last?);
+            }
         }
-        Ok(())
+        last.map(drop)
     }
+}
+
+fn is_beyond_rollback(status: &Status) -> bool {
+    status.message().starts_with(scree_stream::UNDONE)
 }
 
 /// The lines of the input that are not blank.

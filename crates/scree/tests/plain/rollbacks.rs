@@ -1,6 +1,8 @@
 //! After a rollback and the manual's remedy, a gateway's store comes to hold exactly the stream.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use itertools::Itertools;
 
@@ -152,43 +154,59 @@ fn the_status_and_the_reset_name_the_way_back_and_no_reader_begins_beyond_it() {
         let printed = mesh.succeed(&read(&marks[2]), "");
         assert_eq!(printed.lines().count() + plant.store().len(), 13 + 5);
         wait_until("the end of the refusal", || mesh.status("receiver")["refused_readers"] == 0);
+        if options.is_empty() {
+            mesh.succeed("confirm --as scada", &format!("{}\n{}\n", marks[2], marks[5]));
+        }
         mesh.succeed(&read(&marks[5]), "");
     }
 }
 
-#[test]
-fn a_shared_reader_that_has_begun_before_a_rollback_goes_on_from_a_mark_that_it_has_not_confirmed() {
+/// With the marks of the six messages that the stream then has. The last three are new.
+fn reset_and_looked_at() -> (Plant, Vec<String>) {
     let mut plant = Plant::new();
     plant.carry_out("tuesday", 10);
     plant.restore("first");
     let mesh = &plant.0;
     mesh.succeed("send", "a\nb\nc\n");
-    let read = |mark: &str| format!("read --at {} --as scada --marks --after {mark}", mesh.api("receiver"));
-    mesh.fail(&read(&plant.mark()), "", "scree reset-reader");
-    let lines = mesh.succeed("read --marks", "");
-    let marks = lines.lines().map(|it| it.split('\t').next().unwrap()).collect_vec();
+    mesh.fail(&format!("read --as scada --after {}", plant.mark()), "", "scree reset-reader");
     mesh.succeed("reset-reader scada", "");
-    mesh.succeed(&read(marks[2]), "");
-    // With nothing left to carry out, its only confirmation is of that mark.
-    mesh.succeed(&format!("{} --exec sh gateway", read(marks[5])), "");
+    let lines = mesh.succeed("read --as scada --marks", "");
+    let marks = lines.lines().map(|it| it.split('\t').next().unwrap().to_owned()).collect();
+    (plant, marks)
 }
 
-/// Known issue. Nothing tells an operator's look from the start of the name's own pipeline.
 #[test]
-#[should_panic(expected = "the pipeline has begun beyond the rollback")]
 fn nor_does_a_pipeline_after_a_look_under_its_name() {
-    let mut plant = Plant::new();
-    plant.carry_out("tuesday", 10);
-    plant.restore("first");
-    let mesh = &plant.0;
-    mesh.succeed("send", "a\nb\nc\n");
+    let (Plant(mesh), marks) = reset_and_looked_at();
     let read = |mark: &str| format!("read --at {} --as scada --marks --after {mark}", mesh.api("receiver"));
-    mesh.fail(&read(&plant.mark()), "", "scree reset-reader");
-    let lines = mesh.succeed("read --marks", "");
-    let last = lines.lines().last().unwrap().split('\t').next().unwrap();
-    mesh.succeed("reset-reader scada", "");
-    mesh.succeed("read --as scada", "");
-    assert!(!mesh.run(&read(last), "").status.success(), "the pipeline has begun beyond the rollback");
+    mesh.succeed(&read(&marks[2]), "");
+    for mark in &marks[3..] {
+        mesh.fail("confirm --as scada", &format!("{mark}\n"), "set it back to position 3");
+        mesh.fail(&format!("{} --exec sh gateway", read(mark)), "", "set it back to position 3");
+        mesh.fail(&read(mark), "", "set it back to position 3");
+    }
+    // A pipeline need not begin with its store's mark.
+    mesh.succeed("confirm --as scada", &format!("{}\n{}\n", marks[3], marks[4]));
+    mesh.succeed(&format!("{} --exec sh gateway", read(&marks[5])), "");
+}
+
+#[test]
+fn a_shared_reader_that_has_begun_before_a_rollback_outlasts_a_restart_and_confirms() {
+    let (Plant(mut mesh), marks) = reset_and_looked_at();
+    let words = format!("read --at {} --as scada --marks --after {}", mesh.api("receiver"), marks[2]);
+    let mut following = mesh.command(&format!("{words} --follow")).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(following.stdout.take().unwrap()).lines();
+    assert_eq!(lines.by_ref().take(3).count(), 3);
+    // The records take turns with the stream's commits, so they are on the disk after these.
+    ["d\n", "e\n"].into_iter().for_each(|line| drop(mesh.succeed("send", line)));
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    mesh.succeed("send", "f\n");
+    let count = lines.take(3).count();
+    following.kill().and_then(|()| following.wait()).unwrap();
+    assert_eq!(count, 3);
+    mesh.succeed(&format!("{words} --exec sh gateway"), "");
+    mesh.succeed(&format!("read --as scada --after {}", marks[5]), "");
 }
 
 #[test]

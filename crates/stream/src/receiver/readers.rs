@@ -16,6 +16,9 @@ use crate::token::FencingToken;
 use crate::wire::{Extent, FarAnchor, Generation, Reused};
 use crate::{Job, Question};
 
+/// How [`ConfirmError::Undone`] begins, which is all that a client has to tell it by.
+pub const UNDONE: &str = "the stream was rolled back, and this reader would pass over new messages";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfirmError {
     /// The name is cut short, since gRPC carries errors in headers of a few KiB.
@@ -41,8 +44,8 @@ pub enum ConfirmError {
     )]
     RolledBack,
     #[error(
-        "the stream was rolled back, and this reader would pass over new messages from position {first} on; set it back \
-         to position {}, or give `scree confirm` the mark of the last that it has truly carried out, as an argument",
+        "{UNDONE} from position {first} on; set it back to position {}, or give `scree confirm` the mark of the last \
+         that it has truly carried out, as an argument",
         first - 1
     )]
     Undone { first: u64 },

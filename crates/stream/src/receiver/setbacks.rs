@@ -1,7 +1,8 @@
 //! Which named readers are turned away, and where they are to go back to.
 //!
 //! After a rollback, a reader can be given the mark of a message that it has never had. So a name does not begin beyond
-//! the rollback until it has begun before it, or somebody has confirmed beyond it on purpose.
+//! the rollback until it has confirmed beyond it: on purpose, or after a start before it. That start alone proves nothing,
+//! since an operator's look is just the same.
 
 use std::collections::BTreeMap;
 
@@ -28,16 +29,21 @@ impl Receiver {
         self.note_turned_away(reader, checked.map_or(Ok(()), |first| Err(ConfirmError::Undone { first })))
     }
 
-    /// The same from a reader without a lease. Unless it was refused and reset, its mark is its own.
-    pub fn check_shared_done(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
-        self.shared_bound(reader).map_or(Ok(()), |_| self.check_done(reader, position))
+    /// The same from a reader without a lease, which has got to `position` from a store that was at `stored`. Unless it
+    /// was refused and reset, its mark is its own.
+    pub fn check_shared_done(&mut self, reader: &str, position: u64, stored: u64) -> Result<(), ConfirmError> {
+        match self.shared_bound(reader) {
+            Some(bound) if bound.has_had_read => self.check_done(reader, stored.min(position)),
+            Some(_) => self.check_done(reader, position),
+            None => Ok(()),
+        }
     }
 
     /// A read without a lease begins after `position`.
-    pub fn begin_shared_read(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
-        self.check_shared_done(reader, position)?;
-        if let Some(bound) = self.shared_bound(reader) {
-            let bound = Bound { is_only_for_gateways: true, has_refused: false, ..bound };
+    pub fn begin_shared_read(&mut self, reader: &str, position: u64, stored: u64) -> Result<(), ConfirmError> {
+        self.check_shared_done(reader, position, stored)?;
+        if let Some(bound) = self.shared_bound(reader).filter(|it| !it.has_had_read || position + 1 == it.first) {
+            let bound = Bound { has_had_read: true, has_refused: false, ..bound };
             self.progress.change(reader, |record| record.fenced = bound.stored());
         }
         Ok(())
@@ -45,7 +51,7 @@ impl Receiver {
 
     fn shared_bound(&self, reader: &str) -> Option<Bound> {
         let record = self.progress.latest(reader);
-        record.bound().filter(|bound| !bound.is_only_for_gateways && !record.is_rolled_back)
+        record.bound().filter(|_| !record.is_rolled_back)
     }
 
     /// Keeps the reason for the status.

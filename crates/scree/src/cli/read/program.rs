@@ -255,7 +255,7 @@ async fn confirm(
             reader: reader.clone(),
             // What was done before this run may be confirmed even while another holds the lease.
             exclusive: is_exclusive && token.is_none() && opening == Some(position),
-            done_through: Some(position),
+            done_through: opening,
             after: mark,
             fencing_token: token.unwrap_or_default(),
             ..ReadRequest::default()
