@@ -289,21 +289,30 @@ def end_warden(read: subprocess.Popen[bytes]) -> None:
     os.kill(helper_of(read, b"ward"), signal.SIGKILL)
 
 
+def descendants_of(parent: int) -> list[int]:
+    children = [int(it) for it in Path(f"/proc/{parent}/task/{parent}/children").read_text().split()]
+    return children + [it for child in children for it in descendants_of(child)]
+
+
 def end_both(read: subprocess.Popen[bytes]) -> None:
     warden = helper_of(read, b"ward")
+    # It has two ends of a pipe for each process group, once it has seen that.
+    groups = {os.getpgid(it) for it in descendants_of(warden)}
+    eventually(lambda: sum(it.is_fifo() for it in Path(f"/proc/{warden}/fd").iterdir()) > 2 * len(groups))
     for sign in [signal.SIGSTOP, signal.SIGKILL]:
         os.kill(warden, sign)
         read.send_signal(sign)
 
 
-BOTH = pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/programs-slip-from-the-warden.md")
-
-
 @pytest.mark.parametrize(
     ("wrapper", "end"),
     [
-        *[(wrapper, end) for wrapper in ["timeout 100", "setsid --fork"] for end in [end_read, end_warden, None]],
-        pytest.param("", end_both, marks=BOTH),
+        *[
+            (wrapper, end)
+            for wrapper in ["timeout 100", "setsid --fork"]
+            for end in [end_read, end_warden, end_both, None]
+        ],
+        ("", end_both),
     ],
 )
 def test_no_helper_works_on_after_the_read(

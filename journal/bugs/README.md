@@ -20,7 +20,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | loss, as a limit | [kafka-python goes on behind an expired record](kafka-producer-goes-on-after-a-failed-record.md) | **none** | the record never reaches Scree |
 | loss, as a limit | [SIGKILL cuts the last line in a file](killed-read-cuts-a-line-in-a-file.md) | **none** | the next read refuses to append |
 | loss, as a limit | [the only copy goes](../../docs/promises.md#limits-of-any-system), as an unsaved message with a single sender's machine | **none** | groups keep a second |
-| wrong | [a program outlives a read that is killed with its warden, or runs as another user](programs-slip-from-the-warden.md) | `BOTH` in `tests/test_leases.py` | mended for either process alone, and for wrappers |
+| wrong | [a program of another user outlives a killed read](programs-slip-from-the-warden.md), and so does a process group that is under 0.1 s old when the warden is killed too | **none** | mended for both processes together; the rest takes privileges |
 | wrong | [a filter, a stop of both processes or another writer defeats the take-back from a pipe](beyond-the-pipe.md) | `BEYOND_THE_PIPE` in `tests/test_leases.py` | exclusive reads have no pipe any more |
 | wrong | [kafkajs reorders overlapping sends under long retry times](kafkajs-retry-reorders-records.md) | `test_a_send_that_sleeps_through_the_probe...` | a refusal would end every correct kafkajs producer |
 | wrong | [a new librdkafka group that loses its partition jumps to an end](librdkafka-restarts-a-partition-after-a-late-end.md) | `LATE_END` in `tests/test_kafka_starts.py` | mended for groups in `readers` |

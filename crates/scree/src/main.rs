@@ -1,5 +1,4 @@
 //! The `scree` command.
-#![forbid(unsafe_code)]
 
 mod cli;
 

@@ -7,6 +7,7 @@ mod ends;
 mod family;
 mod format;
 mod ledger;
+mod lifeline;
 mod pipe;
 mod program;
 mod sentry;

@@ -1,5 +1,6 @@
 //! The parent of the program of `--exec`. It kills the program's whole [`Family`] if the read dies first, as by SIGKILL,
-//! and so stops renewing its lease. If the warden dies first, the read inherits that family, and does the same.
+//! and so stops renewing its lease. If the warden dies first, the read inherits that family, and does the same. If both
+//! die at once, the warden's [`Lifelines`] do it.
 
 use std::ffi::OsString;
 use std::fs::File;
@@ -17,6 +18,7 @@ use rustix::process::{Pid, WaitOptions, getppid, kill_process_group, set_parent_
 use rustix::stdio::{dup2_stdin, dup2_stdout};
 
 use super::family::Family;
+use super::lifeline::Lifelines;
 use super::signals::ENDING;
 use super::terminal::Terminal;
 
@@ -51,7 +53,9 @@ impl Ward {
         set_parent_process_death_signal(Some(rustix::process::Signal::CONT))?;
         let program = Command::new(&self.program[0]).args(&self.program[1..]).process_group(0).spawn();
         let program = Pid::from_child(&program.with_context(|| format!("cannot run {:?}", self.program[0]))?);
-        let code = watch(read, program);
+        let mut lifelines = Lifelines::default();
+        lifelines.tie([program]);
+        let code = watch(read, program, || lifelines.tie(family.members()));
         if !matches!(code, Ok(Some(0))) {
             kill_process_group(program, rustix::process::Signal::KILL).ok();
         }
@@ -65,7 +69,7 @@ impl Ward {
 }
 
 /// Gives the program's code, or nothing if the read has died.
-fn watch(read: Option<Pid>, program: Pid) -> Result<Option<i32>> {
+fn watch(read: Option<Pid>, program: Pid, mut look: impl FnMut()) -> Result<Option<i32>> {
     // No sooner, since the program would inherit that.
     let news = SigSet::from_iter(ENDING.into_iter().chain([Signal::SIGCHLD, Signal::SIGCONT]));
     SigSet::from_iter(news.iter().chain([Signal::SIGTTOU])).thread_block()?;
@@ -86,6 +90,7 @@ fn watch(read: Option<Pid>, program: Pid) -> Result<Option<i32>> {
             (Err(Errno::CHILD), Some((code, _))) => return Ok(Some(code)),
             (Ok(None), Some((code, at))) if at.elapsed() > LINGER_MAX => return Ok(Some(code)),
             (Ok(None), _) => {
+                look();
                 terminal.iter_mut().for_each(Terminal::lend_if_asked);
                 poll(&mut [PollFd::new(&news, PollFlags::IN)], Some(&LOOK_GAP.try_into()?)).ok();
                 let signal = news.read_signal()?.and_then(|it| Signal::try_from(it.ssi_signo as i32).ok());
