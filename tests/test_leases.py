@@ -206,11 +206,14 @@ def test_a_command_makes_way_only_if_all_that_could_work_on_it_is_stopped(
         assert first_position(plant) == 1
 
 
+@pytest.mark.parametrize(
+    "script", ["sleep 1000 & kill -STOP $$", "exec timeout 1d sh -c 'kill -STOP $$'", "sh -c 'kill -STOP $$' | cat"]
+)
 def test_a_stopped_program_with_nothing_in_hand_makes_way_though_its_helper_runs(
-    plant: PlainMesh, stack: ExitStack
+    plant: PlainMesh, stack: ExitStack, script: str
 ) -> None:
     send(plant, 1)
-    holder = gateway(stack, plant, "sleep 1000 & kill -STOP $$", "--follow")
+    holder = gateway(stack, plant, script, "--follow")
     stack.callback(holder.kill)
     await_words(holder, "the active reader")
     assert first_position(plant) == 1

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::process::{
@@ -61,17 +62,35 @@ impl Family {
     }
 }
 
-/// Whether it is stopped, by a signal or a debugger, or only waits for children that are. If `is_wholly`, nothing that it
-/// has started may run either.
-pub fn is_stopped(process: Pid, is_wholly: bool) -> bool {
+/// Whether it and all that it has started are stopped, by a signal or a debugger, or only wait for children that are.
+pub fn is_stopped(process: Pid) -> bool {
     let children = children_of(process);
-    let are_children_stopped = || children.iter().all(|&child| is_stopped(child, is_wholly));
-    let waits = || fs::read(format!("/proc/{}/wchan", process.as_raw_pid())).is_ok_and(|it| it == b"do_wait");
+    let are_children_stopped = || children.iter().all(|&child| is_stopped(child));
     match state_of(process) {
-        Some('T' | 't') => !is_wholly || are_children_stopped(),
-        Some('Z') => is_wholly && has_one_thread(process),
-        _ => !children.is_empty() && has_one_thread(process) && waits() && are_children_stopped(),
+        Some('T' | 't') => are_children_stopped(),
+        Some('Z') => has_one_thread(process),
+        _ => !children.is_empty() && waits_in(process, &["do_wait"]) && are_children_stopped(),
     }
+}
+
+/// Whether it can take no line from the pipe with that inode. A wrapper cannot, if the children that have that pipe for
+/// their input are stopped. One that waits for a signal may have a timer, which matters only with a line in hand.
+pub fn is_intake_stopped(process: Pid, pipe: u64) -> bool {
+    let has_input = |it: &Pid| fs::metadata(format!("/proc/{}/fd/0", it.as_raw_pid())).is_ok_and(|it| it.ino() == pipe);
+    let mut children = children_of(process);
+    if children.iter().any(has_input) {
+        children.retain(has_input);
+    }
+    matches!(state_of(process), Some('T' | 't'))
+        || !children.is_empty()
+            && waits_in(process, &["do_wait", "sigsuspend", "sigtimedwait"])
+            && children.iter().all(|&child| is_intake_stopped(child, pipe))
+}
+
+/// Whether its only thread sleeps in one of those functions of the kernel.
+fn waits_in(process: Pid, functions: &[&str]) -> bool {
+    let function = fs::read_to_string(format!("/proc/{}/wchan", process.as_raw_pid())).unwrap_or_default();
+    has_one_thread(process) && functions.iter().any(|it| function.contains(it))
 }
 
 /// Oldest first.

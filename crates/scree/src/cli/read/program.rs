@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::FutureExt;
 use futures_util::future::{FusedFuture, OptionFuture, maybe_done};
 use nix::sys::signal::{Signal, kill};
+use rustix::fs::fstat;
 use rustix::process::{Pid, WaitId, WaitIdOptions, getpid, kill_process, waitid};
 use rustix::stdio::dup2_stdout;
 use scree_api::v1::ReadRequest;
@@ -21,7 +22,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 
-use super::family::{Family, children_of, is_stopped};
+use super::family::{Family, children_of, is_intake_stopped, is_stopped};
 use super::ledger::Ledger;
 use super::shared::SharedLedger;
 use super::signals::{catch, end_by};
@@ -50,6 +51,7 @@ pub struct Program {
 struct Supervisor {
     ledger: SharedLedger,
     family: Family,
+    input_inode: u64,
     has_time_limit: bool,
 }
 
@@ -66,6 +68,7 @@ impl Program {
         let supervisor = Supervisor {
             ledger: ledger.clone(),
             family: Family::found()?,
+            input_inode: fstat(&input)?.st_ino,
             has_time_limit: options.time_limit.is_some(),
         };
         let warden = helper("ward").arg("--").args(&options.exec).stdin(input).stdout(Stdio::piped()).spawn();
@@ -192,8 +195,8 @@ impl Supervisor {
             let (children, is_wholly) =
                 (is_late.then(|| children_of(warden)), self.ledger.ask(Ledger::has_line_in_hand));
             let seems_stopped = children.is_some_and(|children| match is_wholly {
-                true => !children.is_empty() && children.iter().all(|&child| is_stopped(child, true)),
-                false => children.first().is_some_and(|&program| is_stopped(program, false)),
+                true => !children.is_empty() && children.iter().all(|&child| is_stopped(child)),
+                false => children.first().is_some_and(|&program| is_intake_stopped(program, self.input_inode)),
             });
             let look = seems_stopped.then(|| self.family.activity_of_stopped()).filter(|it| !it.is_empty());
             let is_stopped = std::mem::replace(&mut last_look, look) == last_look && last_look.is_some();
