@@ -352,6 +352,20 @@ def test_so_does_the_stop_of_an_idle_read(plant: PlainMesh, stack: ExitStack, tr
     assert "lives" in holder.stderr.read()
 
 
+@pytest.mark.parametrize("code", [0, 1])
+def test_and_that_of_a_busy_read_without_a_lease_if_its_program_succeeds(
+    plant: PlainMesh, stack: ExitStack, code: int
+) -> None:
+    send(plant, 3)
+    daemon = "setsid --fork sh -c 'echo began >&2; sleep 5; echo lives >&2' > /dev/null"
+    script = f"trap 'exit {code}' TERM; read -r mark _; echo $mark; {daemon}; while :; do sleep 1; done"
+    words = command(plant, "--marks", "--follow", "--exec", "sh", "-c", script)
+    read = start(stack, words, stderr=subprocess.PIPE, text=True)
+    await_words(read, "began")
+    read.terminate()
+    assert ("lives" in read.stderr.read()) == (code == 0)
+
+
 def test_a_read_whose_guard_has_died_fails_and_leaves_no_line(plant: PlainMesh, stack: ExitStack) -> None:
     read = start(stack, command(plant, "--follow"), stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
     send_commands_that_expire(plant, count=2)

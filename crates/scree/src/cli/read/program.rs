@@ -53,6 +53,8 @@ struct Supervisor {
     family: Family,
     input_inode: u64,
     has_time_limit: bool,
+    is_exclusive: bool,
+    signal: watch::Receiver<Option<Signal>>,
 }
 
 impl Program {
@@ -65,18 +67,20 @@ impl Program {
 
     /// Any other child of this process must have been started before.
     pub fn start(options: &Read, channel: Channel, input: PipeReader, ledger: SharedLedger) -> Result<Program> {
+        let ((report, signal), is_exclusive) = (watch::channel(None), options.exclusive);
         let supervisor = Supervisor {
             ledger: ledger.clone(),
             family: Family::found()?,
             input_inode: fstat(&input)?.st_ino,
             has_time_limit: options.time_limit.is_some(),
+            is_exclusive,
+            signal: signal.clone(),
         };
         let warden = helper("ward").arg("--").args(&options.exec).stdin(input).stdout(Stdio::piped()).spawn();
         let warden = warden.context("cannot start the process that ends the program with this one")?;
-        let is_exclusive = options.exclusive;
         // The last run may have ended before it had confirmed what this one goes on after.
         let opening = options.after.clone().filter(|it| it.mark.is_some()).map(|it| Place { token: None, ..it });
-        let ((done, to_confirm), (report, signal)) = (watch::channel(opening), watch::channel(None));
+        let (done, to_confirm) = watch::channel(opening);
         let (parent, ending) = (Pid::from_child(&warden), ledger.clone());
         // No signal reaches the program's group by itself. The lease lasts until the exit, or a standby would work beside it.
         catch(move |signal| {
@@ -147,7 +151,9 @@ impl Supervisor {
         }
         // What the finished commands of a program have left running is theirs to keep.
         let has_exited = warden.try_wait().is_ok_and(|status| status.is_some_and(|it| it.code().is_some()));
-        if !has_exited || self.ledger.ask(Ledger::may_be_working) {
+        // Without a lease, lines wait in the pipe or the program's buffer. Only its code tells that it has not begun them.
+        let has_left_in_order = !self.is_exclusive && outcome.is_ok() && self.signal.borrow().is_some();
+        if !has_exited || !has_left_in_order && self.ledger.ask(Ledger::may_be_working) {
             tokio::select! {
                 never = &mut watching => match never {},
                 () = self.kill(&mut warden) => {}
