@@ -42,8 +42,8 @@ def await_noted_as_saved(sender: Path, position: int) -> None:
     eventually(lambda: position in noted())
 
 
-def run_scree(*arguments):
-    return subprocess.run([PROGRAMS / "scree", *arguments], capture_output=True, text=True, check=False)
+def run_scree(*arguments, **options):
+    return subprocess.run([PROGRAMS / "scree", *arguments], capture_output=True, text=True, check=False, **options)
 
 
 def start(stack, command, **options):

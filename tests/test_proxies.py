@@ -34,12 +34,16 @@ def nginx_tcp(folder, routes):
     return nginx(folder, f"stream {{ proxy_timeout {IDLE_S}s; {servers} }}")
 
 
+def nginx_http(folder: Path, settings: list[str]) -> list[str | Path]:
+    paths = [f"{kind}_temp_path {folder};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")]
+    return nginx(folder, f"http {{ access_log off; {' '.join(paths + settings)} }}")
+
+
 def nginx_grpc(folder, routes):
     """It sends GOAWAY at every third call, and by default cuts a call after 1 MB of requests."""
-    settings = [f"{kind}_temp_path {folder};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")]
-    settings += [f"access_log off; keepalive_requests 3; grpc_read_timeout {IDLE_S}s;"]
+    settings = [f"keepalive_requests 3; grpc_read_timeout {IDLE_S}s;"]
     settings += [f"server {{ listen {at} http2; location / {{ grpc_pass {to}; }} }}" for at, to in routes.items()]
-    return nginx(folder, f"http {{ {' '.join(settings)} }}")
+    return nginx_http(folder, settings)
 
 
 PROXIES = {

@@ -252,6 +252,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A stopped program behind a wrapper kept its lease](stopped-program-behind-a-wrapper.md)
 - [A graceful stop of a busy read killed the daemons of finished commands](graceful-stop-kills-daemons.md)
 - [Clients stayed at a follower after HAProxy was reloaded](haproxy-reload-strands-clients.md)
+- [Every call to a group bore its first member's name](calls-bear-the-first-members-name.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, FutureExt, pending, select_ok};
+use futures_util::future::{BoxFuture, FutureExt, OptionFuture, pending, select_ok};
 use hyper_util::rt::TokioIo;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -60,11 +60,19 @@ type Failure = Box<dyn Error + Send + Sync>;
 /// would wait behind a backlog of messages, in the kernel or in a proxy.
 #[derive(Clone, Debug)]
 pub struct Channel {
-    bulk: transport::Channel,
-    control: transport::Channel,
+    /// For each member, since a proxy may tell them apart by the name that each call bears.
+    ways: Arc<[Way]>,
+    /// Of a group.
+    leadership: Option<Arc<Leadership>>,
     pub(crate) stream: Arc<ChosenStream>,
     /// Under TLS.
     rejection: Option<Rejection>,
+}
+
+#[derive(Debug)]
+struct Way {
+    bulk: transport::Channel,
+    control: transport::Channel,
 }
 
 impl Channel {
@@ -77,7 +85,8 @@ impl Channel {
 /// All calls then share one connection.
 impl From<transport::Channel> for Channel {
     fn from(channel: transport::Channel) -> Channel {
-        Channel { bulk: channel.clone(), control: channel, stream: Arc::default(), rejection: None }
+        let ways = [Way { bulk: channel.clone(), control: channel }].into();
+        Channel { ways, leadership: None, stream: Arc::default(), rejection: None }
     }
 }
 
@@ -91,13 +100,19 @@ impl Service<Request<Body>> for Channel {
     }
 
     fn call(&mut self, request: Request<Body>) -> Self::Future {
+        let Channel { ways, leadership, rejection, .. } = self.clone();
         let is_short = matches!(request.uri().path(), "/scree.v1.Receiver/Confirm" | "/scree.v1.Receiver/Poll");
-        let call = if is_short { &self.control } else { &self.bulk }.clone().oneshot(request);
-        let rejection = self.rejection.clone();
         // No retry can mend that, so it ends the client like any other refusal.
-        let refuse =
-            move |error| Ok(Status::unauthenticated(rejection.and_then(|it| it.reason()).ok_or(error)?).into_http());
-        call.map(|outcome| outcome.or_else(refuse)).boxed()
+        let refusal = move || rejection.and_then(|it| it.reason()).map(Status::unauthenticated);
+        let call = async move {
+            let way = match OptionFuture::from(leadership.as_deref().map(Leadership::leader)).await.transpose() {
+                Ok(leader) => &ways[leader.unwrap_or(0)],
+                Err(why) => return Ok(refusal().unwrap_or(Status::unavailable(why)).into_http()),
+            };
+            let outcome = if is_short { &way.control } else { &way.bulk }.clone().oneshot(request).await;
+            outcome.or_else(|error| Ok(refusal().ok_or(error)?.into_http()))
+        };
+        call.boxed()
     }
 }
 
@@ -126,31 +141,19 @@ async fn connect_to_list(list: &str, tls: Option<&Tls>, window_bytes: u32) -> Re
     let rejection = tls.cloned().map(Rejection::new);
     let tls = tls.map(Tls::connector).transpose()?.zip(rejection.clone());
     let servers = addresses.into_iter().map(|address| Server::new(address, tls.clone(), window_bytes));
-    let [bulk, control] = match &servers.collect::<Result<Vec<_>, _>>()?[..] {
-        [lone] => [lone.clone().connect().await?, lone.connect_lazily()],
-        members => connect_to_group(members.into()).await?,
-    };
-    Ok(Channel { bulk, control, stream: Arc::default(), rejection })
-}
-
-/// Any member will do for the first connection, since the group may be electing.
-async fn connect_to_group(members: Arc<[Server]>) -> Result<[transport::Channel; 2], Failure> {
-    select_ok(members.iter().map(|member| member.clone().connect().boxed())).await?;
-    let watched =
-        members.iter().cloned().map(|member| (member.address.host_and_port.clone(), move || member.connect_lazily()));
-    let leadership = Arc::new(Leadership::watch(watched.collect()));
-    let endpoint = members[0].endpoint.clone();
-    let connector = service_fn(move |_| {
-        let (members, leadership) = (members.clone(), leadership.clone());
-        async move {
-            let leader = leadership.leader().await?;
-            tokio::select! {
-                connection = members[leader].clone().dial(leadership.clone().succession(leader).boxed()) => connection,
-                error = leadership.succession(leader) => Err(error),
-            }
+    let (ways, leadership) = match &servers.collect::<Result<Vec<_>, _>>()?[..] {
+        [lone] => ([Way { bulk: lone.clone().connect().await?, control: lone.connect_lazily() }].into(), None),
+        members => {
+            // Any member will do for the first connection, since the group may be electing.
+            select_ok(members.iter().map(|member| member.clone().connect().boxed())).await?;
+            let watched =
+                members.iter().cloned().map(|it| (it.address.host_and_port.clone(), move || it.connect_lazily()));
+            let leadership = Arc::new(Leadership::watch(watched.collect()));
+            let ways = members.iter().enumerate().map(|(index, it)| it.way_while_leading(index, leadership.clone()));
+            (ways.collect(), Some(leadership))
         }
-    });
-    Ok([connector.clone(), connector].map(|it| endpoint.connect_with_connector_lazy(it)))
+    };
+    Ok(Channel { ways, leadership, stream: Arc::default(), rejection })
 }
 
 /// A lone endpoint, or one member of a group.
@@ -180,6 +183,22 @@ impl Server {
 
     fn connect_lazily(&self) -> transport::Channel {
         self.endpoint.connect_with_connector_lazy(self.connector())
+    }
+
+    /// Its connections end when another member leads.
+    fn way_while_leading(&self, index: usize, leadership: Arc<Leadership>) -> Way {
+        let server = self.clone();
+        let connector = service_fn(move |_| {
+            let (server, leadership) = (server.clone(), leadership.clone());
+            async move {
+                tokio::select! {
+                    connection = server.dial(leadership.clone().succession(index).boxed()) => connection,
+                    error = leadership.succession(index) => Err(error),
+                }
+            }
+        });
+        let [bulk, control] = [connector.clone(), connector].map(|it| self.endpoint.connect_with_connector_lazy(it));
+        Way { bulk, control }
     }
 
     async fn connect(self) -> Result<transport::Channel, Failure> {

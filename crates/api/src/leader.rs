@@ -29,11 +29,13 @@ const REDIAL_GAP: Duration = Duration::from_millis(100);
 const UNHEARD: &str = "it does not answer";
 
 /// The calls to the members end when this is dropped.
+#[derive(Debug)]
 pub struct Leadership {
     claims: Arc<watch::Sender<Vec<Claim>>>,
     _watchers: JoinSet<()>,
 }
 
+#[derive(Debug)]
 struct Claim {
     address: String,
     /// It outlasts a lost connection, so that a leader which wakes from a pause does not pass for the newest.
@@ -71,14 +73,15 @@ impl Leadership {
         Leadership { _watchers: watchers.collect(), claims }
     }
 
-    /// Its index among the members.
-    pub async fn leader(&self) -> io::Result<usize> {
+    /// Its index among the members. Until another is known, one that has the client's calls keeps them.
+    pub async fn leader(&self) -> Result<usize, String> {
+        let choose = |claims: &[Claim]| newest(claims).or_else(|| claims.iter().position(|it| it.uses > 0));
         let mut claims = self.claims.subscribe();
-        let _ = timeout(LEADER_WAIT_MAX, claims.wait_for(|claims| newest(claims).is_some())).await;
+        let _ = timeout(LEADER_WAIT_MAX, claims.wait_for(|claims| choose(claims).is_some())).await;
         let claims = claims.borrow();
-        newest(&claims).ok_or_else(|| {
+        choose(&claims).ok_or_else(|| {
             let state = |claim: &Claim| format!("{}: {}", claim.address, claim.failure.as_deref().unwrap_or("it runs"));
-            io::Error::other(format!("no member leads ({})", Vec::from_iter(claims.iter().map(state)).join("; ")))
+            format!("no member leads ({})", Vec::from_iter(claims.iter().map(state)).join("; "))
         })
     }
 
