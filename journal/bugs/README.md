@@ -39,7 +39,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | slow | [a restart under attack stops a single end's stream for 4 to 5 s](../restart-as-a-pause.md) | **none**; `bench/limits restarts` measures it | 0.7 to 1.0 s was built, and let a retired key in |
 | slow | [packets that wait in the sender's own line are sent again](../repeats.md#drawn-meshes) | **none** | traced on three drawn meshes; not tried |
 | slow | [the busiest producer waits longest at a full window](../line-at-a-full-window.md) | **none** | the sender cannot see its backlog |
-| stop | what independent tests have found at the limits, behind proxies, between members, in the mesh and in the runbooks | the scripts in `tests/open_bugs`; [known issues](../../docs/known-issues.md) describes each | not tried |
+| stop | what independent tests have found at the limits, between members, in the mesh and in the runbooks | the scripts in `tests/open_bugs`; [known issues](../../docs/known-issues.md) describes each | not tried |
 | stop | [Kafka reads nothing from a receiver that has restarted without a sender](kafka-reads-nothing-without-a-sender.md), and [new groups are refused needlessly](new-kafka-groups-are-refused-needlessly.md) | in `tests/test_kafka_offsets.py` and `tests/test_kafka_starts.py` | |
 | stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, and for 10 s if its volume hangs at a start | **none** | needs an election for the site itself |
 | stop | [kafkajs with its default `maxRetryTime` waits up to 70 s](kafkajs-retry-reorders-records.md) | `test_a_chained_producer_with_the_default_pauses...` | going on could reorder |
@@ -253,6 +253,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A graceful stop of a busy read killed the daemons of finished commands](graceful-stop-kills-daemons.md)
 - [Clients stayed at a follower after HAProxy was reloaded](haproxy-reload-strands-clients.md)
 - [Every call to a group bore its first member's name](calls-bear-the-first-members-name.md)
+- [A member that had lost power stayed unheard behind a gRPC proxy](rebooted-member-stays-unheard.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)

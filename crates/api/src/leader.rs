@@ -16,7 +16,8 @@ use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
-use crate::reply::{root_cause, screened};
+use crate::reply::{Screened, root_cause, screened};
+use crate::silence;
 
 /// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet. An end that the
 /// far end has not admitted since its start says `UNKNOWN`. It may be retired, so any other goes first.
@@ -26,6 +27,8 @@ pub const LEADER_SERVICE: &str = "scree.v1.Leader";
 const LEADER_WAIT_MAX: Duration = Duration::from_secs(3);
 /// A member that has restarted may be handed the lead as soon as it has caught up.
 const REDIAL_GAP: Duration = Duration::from_millis(100);
+/// A gRPC proxy answers pings, and does not notice that a member has lost power and booted again. A new call reaches it.
+const CALL_RENEWAL_GAP: Duration = Duration::from_secs(5);
 const UNHEARD: &str = "it does not answer";
 
 /// The calls to the members end when this is dropped.
@@ -144,19 +147,33 @@ async fn listen_while_needed(open: impl Fn() -> Channel, claims: Arc<watch::Send
 async fn listen(channel: Channel, claims: &watch::Sender<Vec<Claim>>, index: usize) {
     let mut health = HealthClient::new(screened(channel));
     loop {
-        let call = async {
-            let mut answers = health.watch(HealthCheckRequest { service: LEADER_SERVICE.into() }).await?.into_inner();
-            while let Some(answer) = answers.message().await? {
-                claims.send_modify(|claims| {
-                    let (claim, leads) = (&mut claims[index], answer.status() == ServingStatus::Serving);
-                    claim.leads_since = leads.then(|| claim.leads_since.unwrap_or_else(Instant::now));
-                    (claim.failure, claim.is_last_resort) = (None, answer.status() == ServingStatus::Unknown);
-                });
-            }
-            Ok::<_, Status>(())
-        };
-        let failure = call.await.map_or_else(|status| root_cause(&status), |()| "it ended the call".to_owned());
-        claims.send_modify(|claims| claims[index].failure = Some(failure));
-        sleep(REDIAL_GAP).await;
+        if let Err(status) = hear(&mut health, claims, index).await {
+            claims.send_modify(|claims| claims[index].failure = Some(root_cause(&status)));
+            sleep(REDIAL_GAP).await;
+        }
     }
+}
+
+/// One call, until that is to be renewed.
+async fn hear(
+    health: &mut HealthClient<Screened<Channel>>,
+    claims: &watch::Sender<Vec<Claim>>,
+    index: usize,
+) -> Result<(), Status> {
+    let Ok(call) =
+        timeout(silence::WAIT_MIN, health.watch(HealthCheckRequest { service: LEADER_SERVICE.into() })).await
+    else {
+        return Ok(());
+    };
+    let mut answers = call?.into_inner();
+    while let Ok(answer) = timeout(CALL_RENEWAL_GAP, answers.message()).await {
+        let status = answer?.ok_or_else(|| Status::unavailable("it ended the call"))?.status();
+        claims.send_modify(|claims| {
+            let claim = &mut claims[index];
+            claim.leads_since =
+                (status == ServingStatus::Serving).then(|| claim.leads_since.unwrap_or_else(Instant::now));
+            (claim.failure, claim.is_last_resort) = (None, status == ServingStatus::Unknown);
+        });
+    }
+    Ok(())
 }

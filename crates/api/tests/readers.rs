@@ -1,5 +1,9 @@
 //! What a reader confirms, as a receiver sees it.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures_util::stream::{self, BoxStream, StreamExt};
 use scree_api::v1::receiver_server::{Receiver, ReceiverServer};
 use scree_api::v1::{
     ConfirmRequest, ConfirmResponse, DescribeRequest, DescribeResponse, LocateRequest, LocateResponse, Message,
@@ -10,6 +14,9 @@ use tokio::sync::mpsc;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
 use tonic::{Code, Request, Response, Result, Status};
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_server::{Health, HealthServer};
+use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 /// Yields the first message, and passes on each confirmation. It knows nothing of streams.
 struct Recorder(mpsc::UnboundedSender<ConfirmRequest>);
@@ -44,6 +51,24 @@ impl Receiver for Recorder {
     }
 }
 
+/// A member as a gRPC proxy shows it. Calls from before its boot stay open and silent, and it leads after that.
+struct Rebooted(AtomicBool);
+
+#[tonic::async_trait]
+impl Health for Rebooted {
+    type WatchStream = BoxStream<'static, Result<HealthCheckResponse>>;
+
+    async fn check(&self, _: Request<HealthCheckRequest>) -> Result<Response<HealthCheckResponse>> {
+        Ok(Response::new(HealthCheckResponse::default()))
+    }
+
+    async fn watch(&self, _: Request<HealthCheckRequest>) -> Result<Response<Self::WatchStream>> {
+        let leads = self.0.swap(true, Ordering::Relaxed);
+        let status = if leads { ServingStatus::Serving } else { ServingStatus::NotServing }.into();
+        Ok(Response::new(tokio_stream::once(Ok(HealthCheckResponse { status })).chain(stream::pending()).boxed()))
+    }
+}
+
 fn message(position: u8) -> Message {
     Message { position: position.into(), digest: vec![position; 32].into(), ..Message::default() }
 }
@@ -52,7 +77,8 @@ fn serve() -> (String, mpsc::UnboundedReceiver<ConfirmRequest>) {
     let (record, recorded) = mpsc::unbounded_channel();
     let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let address = incoming.local_addr().unwrap().to_string();
-    tokio::spawn(Server::builder().serve_with_incoming(ReceiverServer::new(Recorder(record)), incoming));
+    let server = Server::builder().add_service(HealthServer::new(Rebooted(false.into())));
+    tokio::spawn(server.add_service(ReceiverServer::new(Recorder(record))).serve_with_incoming(incoming));
     (address, recorded)
 }
 
@@ -79,4 +105,12 @@ async fn a_reader_that_began_before_its_mark_repeats_no_confirmation_with_an_ear
         assert_eq!(position, expected);
         assert!(after.unwrap().position >= position, "the mark does not cover {position}");
     }
+}
+
+#[tokio::test]
+async fn a_reader_finds_a_leader_that_has_booted_behind_a_proxy() {
+    let channel = connect(&format!("{},{}", serve().0, serve().0)).await.unwrap();
+    let mut reader = Reader::new(channel, ReadRequest { from_position: 1, ..ReadRequest::default() });
+    let batch = tokio::time::timeout(Duration::from_secs(60), reader.next_batch()).await.expect("it is found");
+    assert_eq!(batch.unwrap(), Some(vec![message(1)]));
 }
