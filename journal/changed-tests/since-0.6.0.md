@@ -23,13 +23,13 @@ Nobody else has read the changes in the column on the right.
 
 ## The files that lost lines
 
-A fifth reader took twenty files of Rust tests that have lost lines. Fifteen are as strict or stricter, and no seed, timeout or number of cases was loosened. These five are not, and are open.
+A fifth reader took twenty files of Rust tests that have lost lines. Fifteen are as strict or stricter, and no seed, timeout or number of cases was loosened. These five were not.
 
 | File | What is no longer shown | Next |
 |---|---|---|
-| `plain/gateways.rs` | That delivery resumes without a confirmation after a lost disk, a failover or a move. That a line which is unconfirmed across a move comes again. That a valid mark before a refused one counts. A freeze in the midst of an offer, since SIGSTOP now waits until the reader is not running | Restore each under `--exec` |
-| `plain/twins.rs` | Eight safety tests run only with `allow_plain_counts`, as do two of `positions.rs`. No expected failure shows the old loss with that option on | Play them under both settings, and add that failure |
-| `plain/sending.rs` | Both tests of a catch-up run only with that option, and `send --resume` no longer meets an empty stream | Restore both |
+| `plain/gateways.rs` | That delivery resumes without a confirmation after a lost disk, a failover or a move. That a line which is unconfirmed across a move comes again. That a valid mark before a refused one counts. A freeze in the midst of an offer, since SIGSTOP now waits until the reader is not running | Restored in five new tests. Delivery without a confirmation is shown with the library's gateway, since `--exec` waits for an open line's mark by design |
+| `plain/twins.rs` | Eight safety tests run only with `allow_plain_counts`, as do two of `positions.rs`. No expected failure shows the old loss with that option on | Done: both settings, and `nor_is_it_if_plain_counts_are_allowed` |
+| `plain/sending.rs` | Both tests of a catch-up run only with that option, and `send --resume` no longer meets an empty stream | Restored, under both settings |
 | `log/tests/parity.rs` | That orphaned parity goes by itself. The old demand was the bug, but the test now calls `drop_orphans` | Test the daemon's tending |
 | `groups/anchors.rs` | A standby is served on its own word after a second rollback. It must now be refused until an operator confirms | Intended, and a cost of that fix |
 

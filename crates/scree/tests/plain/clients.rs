@@ -27,6 +27,11 @@ pub fn counting_mesh() -> Mesh {
     mesh
 }
 
+/// A ready mesh under the default, and then one that allows plain counts.
+pub fn under_both_settings() -> impl Iterator<Item = (Mesh, bool)> {
+    [false, true].into_iter().map(|has_counts| (if has_counts { counting_mesh() } else { ready_mesh() }, has_counts))
+}
+
 pub async fn channel(mesh: &Mesh, node: &str) -> Channel {
     connect(&mesh.api(node).to_string()).await.unwrap()
 }

@@ -11,7 +11,8 @@ use serde_json::{Value, json};
 
 use crate::clients::channel;
 use crate::groups::{RECEIVERS, SENDERS};
-use crate::mesh::{Mesh, Process, wait_until};
+use crate::mesh::{Mesh, PATIENCE, Process, wait_until};
+use crate::storage::replace_disk;
 
 /// Copies its lines to one file, and prints the marks that the test adds to another.
 const RECORDER: &str = r#"exec 3<&0; cat <&3 >> "$0" & exec tail --lines=+1 --follow --sleep-interval=0.05 "$1""#;
@@ -186,6 +187,41 @@ fn confirm_sends_only_the_last_of_the_lines_that_wait() {
 }
 
 #[test]
+fn a_mark_counts_although_the_next_line_is_refused() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    let holder = Gateway::start(&mesh, "--as scada --exclusive");
+    let [first, second] = [1, 2].map(|position| holder.await_mark(&mesh, position));
+    mesh.fail("confirm --as scada", &format!("0\n{first}\n{second}x\n"), "position 2 was not confirmed");
+    drop(holder);
+    let standby = Gateway::start(&mesh, "--as scada --exclusive");
+    standby.await_last(|line| line["position"] == 2);
+    assert_eq!(standby.lines().len(), 1);
+}
+
+/// The first program reads only once the standby has had the line.
+#[test]
+fn a_freeze_in_the_midst_of_an_offer_gives_the_line_to_the_standby_alone() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    mesh.succeed("send", "open\n");
+    fs::write(
+        mesh.path("late"),
+        "until read -t 0; do sleep 0.05; done; : > offered; until [ -e go ]; do sleep 0.05; done; cat > got",
+    )
+    .unwrap();
+    let mut frozen = Process::start(&mesh, "read -f --json --as scada --exclusive --exec bash late");
+    wait_until("the offer", || mesh.path("offered").exists());
+    kill_process(Pid::from_child(&frozen.0), Signal::STOP).unwrap();
+    Gateway::start(&mesh, "--as scada --exclusive").await_last(|line| line["position"] == 1);
+    fs::write(mesh.path("go"), "").unwrap();
+    assert_eq!(frozen.end().0, None, "its second process kills it");
+    assert_eq!(fs::read_to_string(mesh.path("got")).unwrap_or_default(), "");
+}
+
+#[test]
 fn a_standby_repeats_nothing_when_the_holder_is_lost_with_the_receivers_disk() {
     let mut mesh = Mesh::init();
     name_reader(&mesh, &["receiver"]);
@@ -308,7 +344,7 @@ fn a_new_disk_never_shortens_a_readers_lag() {
     // The finding also stands while the lag is not known yet.
     wait_until("the reader is late", || mesh.status("receiver")["readers"][0]["lag_s"].as_f64() > Some(2.0));
     mesh.await_findings("receiver", &["reader_lags"]);
-    crate::storage::replace_disk(&mut mesh, "receiver");
+    replace_disk(&mut mesh, "receiver");
     wait_until("the lag is known again", || {
         let status = mesh.status("receiver");
         let (reader, is_well) = (&status["readers"][0], status["findings"] == json!([]));
@@ -316,6 +352,74 @@ fn a_new_disk_never_shortens_a_readers_lag() {
         assert!(!is_well && lag_s.is_none_or(|lag_s| lag_s > 2.0), "{status}");
         lag_s.is_some()
     });
+}
+
+fn move_receiver(mesh: &mut Mesh) {
+    mesh.signal("receiver", Signal::TERM);
+    assert!(mesh.process("receiver").wait().unwrap().success());
+    ["data", "config.anchor"].iter().for_each(|it| fs::remove_dir_all(mesh.path("receiver").join(it)).unwrap());
+    let key = mesh.make_key("receiver");
+    mesh.succeed(&format!("member --dir . replace receiver --key {key}"), "");
+    ["r0", "r1", "r2", "r3", "sender"].into_iter().for_each(|node| mesh.hang_up(node, "reloaded"));
+    mesh.start("receiver");
+}
+
+#[test]
+fn a_line_that_is_unconfirmed_across_a_move_comes_again() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    let holder = Gateway::start(&mesh, "--as scada --exclusive");
+    mesh.succeed(&format!("confirm --as scada {}", holder.await_mark(&mesh, 1)), "");
+    holder.await_mark(&mesh, 2);
+    move_receiver(&mut mesh);
+    wait_until("the holder renews", || mesh.status("receiver")["state"] == "running" && is_leased(&mesh));
+    drop(holder);
+    let standby = Gateway::start(&mesh, "--as scada --exclusive");
+    standby.await_mark(&mesh, 3);
+    assert_eq!(standby.lines()[0]["position"], 2);
+}
+
+/// `--exec` waits for the mark of an open line after each of these, and so it takes the library's gateway to show this.
+fn assert_delivery_resumes_unconfirmed(mesh: &mut Mesh, faults: &[fn(&mut Mesh)]) {
+    let (runtime, (report, reports)) = (tokio::runtime::Runtime::new().unwrap(), std::sync::mpsc::channel());
+    let request = ReadRequest { from_position: 1, reader: "scada".into(), exclusive: true, ..ReadRequest::default() };
+    let mut gateway = Reader::new(runtime.block_on(scree_api::connect(&mesh.apis("receiver"))).unwrap(), request);
+    runtime.spawn(async move {
+        while let Ok(Some(batch)) = gateway.next_batch().await {
+            gateway.answer_for_batch();
+            report.send((batch[0].position, gateway.fencing_token().unwrap().to_owned())).ok();
+        }
+    });
+    let mut last_token = String::new();
+    for (due, fault) in (1..).zip([None].into_iter().chain(faults.iter().map(Some))) {
+        fault.inspect(|fault| fault(mesh));
+        mesh.succeed("send", "open\n");
+        let (position, token) = reports.recv_timeout(PATIENCE).unwrap();
+        assert!(position == due && token > last_token, "{position} under {token} after {last_token}");
+        last_token = token;
+    }
+}
+
+#[test]
+fn delivery_resumes_without_a_confirmation_after_a_lost_disk_and_after_a_move() {
+    let mut mesh = Mesh::init();
+    name_reader(&mesh, &["receiver"]);
+    mesh.start_all();
+    assert_delivery_resumes_unconfirmed(&mut mesh, &[|mesh| replace_disk(mesh, "receiver"), move_receiver]);
+}
+
+#[test]
+fn and_after_each_failover() {
+    let mut mesh = Mesh::init_with_members(3);
+    name_reader(&mesh, &RECEIVERS);
+    mesh.start_groups();
+    let fail_over: fn(&mut Mesh) = |mesh| {
+        let [leader, ..] = mesh.await_whole(RECEIVERS);
+        mesh.kill(leader);
+        mesh.start(leader);
+    };
+    assert_delivery_resumes_unconfirmed(&mut mesh, &[fail_over; 2]);
 }
 
 #[test]
@@ -326,13 +430,7 @@ fn a_gateway_goes_on_after_a_planned_move_of_the_receiver() {
     let holder = Gateway::start(&mesh, "--as scada --exclusive");
     mesh.succeed(&format!("confirm --as scada {}", holder.await_mark(&mesh, 1)), "");
     let in_hand = holder.await_mark(&mesh, 2);
-    mesh.signal("receiver", Signal::TERM);
-    assert!(mesh.process("receiver").wait().unwrap().success());
-    ["data", "config.anchor"].iter().for_each(|it| fs::remove_dir_all(mesh.path("receiver").join(it)).unwrap());
-    let key = mesh.make_key("receiver");
-    mesh.succeed(&format!("member --dir . replace receiver --key {key}"), "");
-    ["r0", "r1", "r2", "r3", "sender"].into_iter().for_each(|node| mesh.hang_up(node, "reloaded"));
-    mesh.start("receiver");
+    move_receiver(&mut mesh);
     // Its program has printed no mark, so nothing but its place keeps the second line from coming again.
     let is_back = || mesh.status("receiver")["state"] == "running" && is_leased(&mesh);
     wait_until("the holder renews", is_back);

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use scree_api::v1::{Message, ReadRequest, SubmitRequest};
+use scree_api::v1::{Bookmark, Message, ReadRequest, SubmitRequest};
 use scree_api::{Draft, Producer, Reader, describe};
 
 use crate::clients::{channel, request, submit};
@@ -29,10 +29,11 @@ async fn send(mesh: &Mesh, name: &str) -> Vec<Option<u64>> {
     positions
 }
 
-/// With a call that sends nothing.
-async fn ask(mesh: &Mesh, name: &str, positions_from: u64) -> Vec<Option<u64>> {
+/// With a call that sends nothing. Unless plain counts are allowed, it must say how many messages are its own.
+async fn ask(mesh: &Mesh, name: &str, positions_from: u64, own: Option<u64>) -> Vec<Option<u64>> {
     mesh.succeed("send", "");
-    let answers = submit(mesh, vec![SubmitRequest { positions_from, ..request(name, 1, 0, 0) }]).await.unwrap();
+    let after = own.map(|seq| Bookmark { seq, ..Bookmark::default() });
+    let answers = submit(mesh, vec![SubmitRequest { positions_from, after, ..request(name, 1, 0, 0) }]).await.unwrap();
     let mut positions = Vec::new();
     for run in answers.iter().flat_map(|answer| &answer.positions) {
         assert_eq!(run.first_seq, positions_from + positions.len() as u64);
@@ -43,46 +44,50 @@ async fn ask(mesh: &Mesh, name: &str, positions_from: u64) -> Vec<Option<u64>> {
 
 #[tokio::test]
 async fn positions_are_true_also_from_a_sender_that_has_lost_its_disk() {
-    let mut mesh = Mesh::init();
-    mesh.configure_stream(|stream| (stream.segment_bytes, stream.allow_plain_counts) = (64 << 10, true));
-    mesh.start_all();
-    let told = tokio::join!(send(&mesh, "a"), send(&mesh, "b"));
-    let messages = read_all(&mesh).await;
-    let of = |name| Vec::from_iter(messages.iter().filter(|it| it.producer == name).map(|it| Some(it.position)));
-    assert_eq!(told, (of("a"), of("b")));
-    assert_eq!(ask(&mesh, "a", 2).await, of("a")[1..]);
+    for own in [Some(300), None] {
+        let mut mesh = Mesh::init();
+        mesh.configure_stream(|stream| (stream.segment_bytes, stream.allow_plain_counts) = (64 << 10, own.is_none()));
+        mesh.start_all();
+        let told = tokio::join!(send(&mesh, "a"), send(&mesh, "b"));
+        let messages = read_all(&mesh).await;
+        let of = |name| Vec::from_iter(messages.iter().filter(|it| it.producer == name).map(|it| Some(it.position)));
+        assert_eq!(told, (of("a"), of("b")));
+        assert_eq!(ask(&mesh, "a", 2, own).await, of("a")[1..]);
 
-    mesh.kill("sender");
-    fs::remove_dir_all(mesh.path("sender/data")).unwrap();
-    mesh.start("sender");
-    for (name, first_seq) in [("a", 299), ("b", 1), ("a", 152)] {
-        assert_eq!(ask(&mesh, name, first_seq).await, of(name)[first_seq as usize - 1..]);
+        mesh.kill("sender");
+        fs::remove_dir_all(mesh.path("sender/data")).unwrap();
+        mesh.start("sender");
+        for (name, first_seq) in [("a", 299), ("b", 1), ("a", 152)] {
+            assert_eq!(ask(&mesh, name, first_seq, own).await, of(name)[first_seq as usize - 1..]);
+        }
+        let producer = Producer::start(channel(&mesh, "sender").await, "b".into());
+        let ticket = producer.submit(Draft::new(vec![b'x'; 1000])).await.unwrap();
+        assert_eq!(ticket.saved().await.unwrap().position, of("b")[0]);
     }
-    let producer = Producer::start(channel(&mesh, "sender").await, "b".into());
-    let ticket = producer.submit(Draft::new(vec![b'x'; 1000])).await.unwrap();
-    assert_eq!(ticket.saved().await.unwrap().position, of("b")[0]);
 }
 
 #[tokio::test]
 async fn what_is_pruned_has_no_position_and_lies_before_the_first_that_is_kept() {
-    let mut mesh = Mesh::init();
-    mesh.configure_stream(|stream| (stream.segment_bytes, stream.keep_bytes) = (64 << 10, Some(256 << 10)));
-    mesh.configure_stream(|stream| stream.allow_plain_counts = true);
-    mesh.start_all();
-    let kept = describe(channel(&mesh, "receiver").await).await.unwrap();
-    assert_eq!((kept.first_position, kept.end_position), (1, 0));
-    (1..=20).for_each(|round| drop(mesh.succeed("send --resume p", &lines(1..=50 * round))));
-    let is_pruned = |node| mesh.status(node)["pruned_through"].as_u64() > Some(0);
-    wait_until("both have pruned", || is_pruned("sender") && is_pruned("receiver"));
-    mesh.kill("sender");
-    fs::remove_dir_all(mesh.path("sender/data")).unwrap();
-    mesh.start("sender");
+    for own in [Some(1000), None] {
+        let mut mesh = Mesh::init();
+        mesh.configure_stream(|stream| (stream.segment_bytes, stream.keep_bytes) = (64 << 10, Some(256 << 10)));
+        mesh.configure_stream(|stream| stream.allow_plain_counts = own.is_none());
+        mesh.start_all();
+        let kept = describe(channel(&mesh, "receiver").await).await.unwrap();
+        assert_eq!((kept.first_position, kept.end_position), (1, 0));
+        (1..=20).for_each(|round| drop(mesh.succeed("send --resume p", &lines(1..=50 * round))));
+        let is_pruned = |node| mesh.status(node)["pruned_through"].as_u64() > Some(0);
+        wait_until("both have pruned", || is_pruned("sender") && is_pruned("receiver"));
+        mesh.kill("sender");
+        fs::remove_dir_all(mesh.path("sender/data")).unwrap();
+        mesh.start("sender");
 
-    let positions = ask(&mesh, "p", 1).await;
-    let unknown = positions.iter().take_while(|position| position.is_none()).count();
-    assert!((1..1000).contains(&unknown), "{unknown}");
-    assert_eq!(positions[unknown..], Vec::from_iter((unknown as u64 + 1..=1000).map(Some)));
-    let kept = describe(channel(&mesh, "receiver").await).await.unwrap();
-    assert_eq!(kept.end_position, 1000);
-    mesh.fail(&format!("read --from {}", kept.first_position - 1), "", "no longer kept");
+        let positions = ask(&mesh, "p", 1, own).await;
+        let unknown = positions.iter().take_while(|position| position.is_none()).count();
+        assert!((1..1000).contains(&unknown), "{unknown}");
+        assert_eq!(positions[unknown..], Vec::from_iter((unknown as u64 + 1..=1000).map(Some)));
+        let kept = describe(channel(&mesh, "receiver").await).await.unwrap();
+        assert_eq!(kept.end_position, 1000);
+        mesh.fail(&format!("read --from {}", kept.first_position - 1), "", "no longer kept");
+    }
 }

@@ -10,8 +10,9 @@ use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{Bookmark, SubmitRequest};
 use tokio::time::timeout;
 use tokio_stream::StreamExt;
+use tonic::Code;
 
-use crate::clients::{channel, counting_mesh, ready_mesh, request, submit};
+use crate::clients::{channel, ready_mesh, request, submit};
 use crate::mesh::{Mesh, PATIENCE, Process, wait_until};
 
 #[track_caller]
@@ -19,42 +20,57 @@ fn await_count(mesh: &Mesh, count: &str, position: u64) {
     wait_until(&format!("{count} is {position}"), || mesh.status("sender")[count] == position);
 }
 
-#[tokio::test]
-async fn a_sender_that_is_catching_up_offers_no_number_that_is_taken() {
-    let mut mesh = counting_mesh();
+/// The stream has only three messages of `p`, and the sender has restarted while the receiver is away.
+fn catching_up(has_counts: bool) -> Mesh {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.allow_plain_counts = has_counts);
+    mesh.start_all();
     mesh.succeed("send --resume p", "a\nb\nc\n");
     ["sender", "receiver"].iter().for_each(|node| mesh.kill(node));
     mesh.start("sender");
-    let mut next_seq = 0;
-    for after in [None, Some(Bookmark::default())] {
-        let answers = submit(&mesh, vec![SubmitRequest { after, ..request("p", 1, 0, 0) }]).await.unwrap();
-        let refusal = answers[0].refusal.clone().unwrap();
-        assert!(refusal.reason() == Reason::CatchingUp && refusal.next_seq > 3, "{refusal:?}");
-        next_seq = refusal.next_seq;
+    mesh
+}
+
+#[tokio::test]
+async fn a_sender_that_is_catching_up_offers_no_number_that_is_taken() {
+    for has_counts in [false, true] {
+        let mut mesh = catching_up(has_counts);
+        let mut next_seq = 0;
+        for after in [None, Some(Bookmark::default())] {
+            let answers = submit(&mesh, vec![SubmitRequest { after, ..request("p", 1, 0, 0) }]).await.unwrap();
+            let refusal = answers[0].refusal.clone().unwrap();
+            assert!(refusal.reason() == Reason::CatchingUp && refusal.next_seq > 3, "{refusal:?}");
+            next_seq = refusal.next_seq;
+        }
+        mesh.start("receiver");
+        mesh.succeed("send", "ready\n");
+        let outcome = submit(&mesh, vec![request("p", next_seq, 1, 1)]).await.map_err(|status| status.code());
+        let refusal = outcome.map(|answers| answers[0].refusal.as_ref().map(|it| (it.reason(), it.next_seq)));
+        assert_eq!(
+            refusal,
+            if has_counts { Ok(Some((Reason::OutOfSequence, 4))) } else { Err(Code::FailedPrecondition) }
+        );
     }
-    mesh.start("receiver");
-    mesh.succeed("send", "ready\n");
-    let refusal = submit(&mesh, vec![request("p", next_seq, 1, 1)]).await.unwrap()[0].refusal.clone().unwrap();
-    assert_eq!((refusal.reason(), refusal.next_seq), (Reason::OutOfSequence, 4));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_producer_that_goes_on_from_next_seq_outlasts_the_catching_up() {
-    let mut mesh = counting_mesh();
-    mesh.succeed("send --resume p", "a\nb\nc\n");
-    ["sender", "receiver"].iter().for_each(|node| mesh.kill(node));
-    mesh.start("sender");
-    let (mut client, mut calls) = (SenderClient::new(channel(&mesh, "sender").await), Vec::new());
-    for count in [0, 1] {
-        let requests = tokio_stream::once(request("p", 4, count, 1)).chain(tokio_stream::pending());
-        let mut call = client.submit(requests).await.unwrap().into_inner();
-        assert_eq!(call.message().await.unwrap().unwrap().refusal.unwrap().reason(), Reason::CatchingUp);
-        calls.push(call);
-    }
-    mesh.start("receiver");
-    for mut call in calls {
-        let answer = timeout(PATIENCE, call.message()).await.expect("it is told where to go on").unwrap().unwrap();
-        assert_eq!((answer.saved_through, answer.refusal.unwrap().next_seq), (3, 4));
+    for has_counts in [false, true] {
+        let mut mesh = catching_up(has_counts);
+        let (mut client, mut calls) = (SenderClient::new(channel(&mesh, "sender").await), Vec::new());
+        for count in [0, 1] {
+            let requests = tokio_stream::once(request("p", 4, count, 1)).chain(tokio_stream::pending());
+            let mut call = client.submit(requests).await.unwrap().into_inner();
+            assert_eq!(call.message().await.unwrap().unwrap().refusal.unwrap().reason(), Reason::CatchingUp);
+            calls.push(call);
+        }
+        mesh.start("receiver");
+        for (mut call, is_told) in calls.into_iter().zip([has_counts, true]) {
+            let answer = timeout(PATIENCE, call.message()).await.expect("it is told where to go on");
+            let told =
+                answer.map(|it| it.map(|it| (it.saved_through, it.refusal.unwrap().next_seq))).map_err(|it| it.code());
+            assert_eq!(told, if is_told { Ok(Some((3, 4))) } else { Err(Code::FailedPrecondition) });
+        }
     }
 }
 

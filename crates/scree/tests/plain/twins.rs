@@ -11,7 +11,7 @@ use scree_log::{Disk, Folder};
 use scree_stream::Refusal;
 use tonic::Code;
 
-use crate::clients::{channel, counting_mesh, ready_mesh, request, submit};
+use crate::clients::{channel, counting_mesh, ready_mesh, request, submit, under_both_settings};
 use crate::mesh::{Mesh, lines, wait_until};
 use crate::storage::replace_disk;
 
@@ -161,10 +161,11 @@ async fn run_plain(mesh: &Mesh, first_seq: u64, letters: &str) -> Result<u64, Co
 
 #[tokio::test]
 async fn a_plain_producer_that_asks_anew_after_a_conflict_is_not_told_that_its_message_is_saved() {
-    let mesh = counting_mesh();
-    assert_eq!([run_plain(&mesh, 1, "a").await, run_plain(&mesh, 1, "x").await], [Ok(1), Err(Code::AlreadyExists)]);
-    assert_eq!(run_plain(&mesh, 1, "").await, Err(Code::AlreadyExists));
-    assert_eq!(run(&mesh, Bookmark::default(), "ab").await.unwrap().saved_through, 2);
+    for (mesh, _) in under_both_settings() {
+        assert_eq!([run_plain(&mesh, 1, "a").await, run_plain(&mesh, 1, "x").await], [Ok(1), Err(Code::AlreadyExists)]);
+        assert_eq!(run_plain(&mesh, 1, "").await, Err(Code::AlreadyExists));
+        assert_eq!(run(&mesh, Bookmark::default(), "ab").await.unwrap().saved_through, 2);
+    }
 }
 
 /// Its own message 1 has never arrived, so its question has the bytes and the past of the other program's.
@@ -172,6 +173,15 @@ async fn a_plain_producer_that_asks_anew_after_a_conflict_is_not_told_that_its_m
 async fn nor_is_one_whose_message_was_lost_on_the_way() {
     let mesh = Mesh::running();
     mesh.succeed("send", "caught up\n");
+    assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
+    assert_ne!(run_plain(&mesh, 1, "").await, Ok(1), "another's message passes for its own");
+}
+
+/// The price of that option: see `journal/bugs/plain-counts-pass-for-the-callers-own.md`.
+#[tokio::test]
+#[should_panic(expected = "another's message passes for its own")]
+async fn nor_is_it_if_plain_counts_are_allowed() {
+    let mesh = counting_mesh();
     assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
     assert_ne!(run_plain(&mesh, 1, "").await, Ok(1), "another's message passes for its own");
 }
@@ -201,63 +211,71 @@ async fn by_default_a_plain_call_is_told_only_of_the_messages_that_it_has_sent()
 /// Its producer may have numbered them by a displaced sender's counts.
 #[tokio::test]
 async fn a_plain_call_that_begins_with_other_messages_under_used_numbers_is_not_told_that_they_are_saved() {
-    let mut mesh = Mesh::init();
-    mesh.configure_stream(|stream| (stream.segment_bytes, stream.allow_plain_counts) = (1 << 14, true));
-    mesh.start_all();
-    for (seq, letter) in (1..).zip(["a", "b", "c"]) {
-        mesh.succeed("send", &lines(1..=300));
-        assert_eq!(run_plain(&mesh, seq, letter).await, Ok(seq));
-    }
-    for (first_seq, other) in [(1, "x"), (1, "axc"), (2, "x"), (2, "xcd"), (2, "bxd"), (3, "xd")] {
-        assert_eq!(run_plain(&mesh, first_seq, other).await, Err(Code::AlreadyExists), "{other}");
-    }
-    for (first_seq, same, saved) in [(1, "a", 3), (1, "abc", 3), (2, "b", 3), (2, "bcd", 4)] {
-        assert_eq!(run_plain(&mesh, first_seq, same).await, Ok(saved), "{same}");
-    }
+    for has_counts in [false, true] {
+        let mut mesh = Mesh::init();
+        mesh.configure_stream(|stream| (stream.segment_bytes, stream.allow_plain_counts) = (1 << 14, has_counts));
+        mesh.start_all();
+        for (seq, letter) in (1..).zip(["a", "b", "c"]) {
+            mesh.succeed("send", &lines(1..=300));
+            assert_eq!(run_plain(&mesh, seq, letter).await, Ok(seq));
+        }
+        for (first_seq, other) in [(1, "x"), (1, "axc"), (2, "x"), (2, "xcd"), (2, "bxd"), (3, "xd")] {
+            assert_eq!(run_plain(&mesh, first_seq, other).await, Err(Code::AlreadyExists), "{other}");
+        }
+        for (first_seq, same, saved) in [(1, "a", 3), (1, "abc", 3), (2, "b", 3), (2, "bcd", 4)] {
+            let told = if has_counts { saved } else { first_seq + same.len() as u64 - 1 };
+            assert_eq!(run_plain(&mesh, first_seq, same).await, Ok(told), "{same}");
+        }
 
-    mesh.kill("sender");
-    mesh.configure_stream(|stream| stream.keep_bytes = Some(0));
-    mesh.start("sender");
-    wait_until("it has pruned", || {
-        mesh.succeed("send", &lines(1..=30));
-        mesh.status("sender")["pruned_through"].as_u64() > Some(904)
-    });
-    assert_eq!(run_plain(&mesh, 1, "abxd").await, Err(Code::AlreadyExists));
-    assert_eq!(run_plain(&mesh, 3, "xde").await, Err(Code::AlreadyExists));
-    assert_eq!(run_plain(&mesh, 3, "cde").await, Ok(5));
-    lose_pruned_checksums(&mut mesh);
-    mesh.succeed("send", "caught up\n");
-    assert_eq!(run_plain(&mesh, 2, "b").await, Err(Code::FailedPrecondition));
-    mesh.await_findings("sender", &["unverifiable"]);
+        mesh.kill("sender");
+        mesh.configure_stream(|stream| stream.keep_bytes = Some(0));
+        mesh.start("sender");
+        wait_until("it has pruned", || {
+            mesh.succeed("send", &lines(1..=30));
+            mesh.status("sender")["pruned_through"].as_u64() > Some(904)
+        });
+        assert_eq!(run_plain(&mesh, 1, "abxd").await, Err(Code::AlreadyExists));
+        assert_eq!(run_plain(&mesh, 3, "xde").await, Err(Code::AlreadyExists));
+        assert_eq!(run_plain(&mesh, 3, "cde").await, Ok(5));
+        lose_pruned_checksums(&mut mesh);
+        mesh.succeed("send", "caught up\n");
+        assert_eq!(run_plain(&mesh, 2, "b").await, Err(Code::FailedPrecondition));
+        mesh.await_findings("sender", &["unverifiable"]);
 
-    mesh.kill("receiver");
-    let mut client = SenderClient::new(channel(&mesh, "sender").await);
-    let mut unsaved = client.submit(tokio_stream::once(request("p", 6, 1, 1))).await.unwrap().into_inner();
-    assert_eq!(unsaved.message().await.unwrap().unwrap().accepted_through, 6);
-    assert_eq!(run_plain(&mesh, 6, "f").await, Err(Code::Unavailable));
+        mesh.kill("receiver");
+        let mut client = SenderClient::new(channel(&mesh, "sender").await);
+        let mut unsaved = client.submit(tokio_stream::once(request("p", 6, 1, 1))).await.unwrap().into_inner();
+        assert_eq!(unsaved.message().await.unwrap().unwrap().accepted_through, 6);
+        assert_eq!(run_plain(&mesh, 6, "f").await, Err(Code::Unavailable));
+    }
 }
 
 /// A copy of its machine may have taken over, and would call saved whatever is numbered by an old count.
 #[tokio::test]
 async fn a_sender_that_is_cut_off_tells_a_plain_call_no_number_that_it_does_not_know() {
-    let mut mesh = counting_mesh();
-    assert_eq!(run_plain(&mesh, 1, "ab").await, Ok(2));
-    mesh.kill("receiver");
-    let mut client = SenderClient::new(channel(&mesh, "sender").await);
-    let repeat = SubmitRequest { payloads: vec!["a".into()], ..request("p", 1, 0, 0) };
-    let mut calls = Vec::new();
-    for question in [request("p", 1, 0, 0), repeat, request("p", 9, 1, 1)] {
-        calls.push(client.submit(tokio_stream::once(question)).await.unwrap().into_inner());
-    }
-    let mut knowing = client.submit(tokio_stream::once(request("p", 3, 1, 1))).await.unwrap().into_inner();
-    assert_eq!(knowing.message().await.unwrap().unwrap().accepted_through, 3);
-    for call in &mut calls {
-        let answer = call.message().await.unwrap().unwrap();
-        assert_eq!((answer.accepted_through, answer.refusal.map(|it| it.next_seq)), (0, Some(Refusal::UNKNOWN_SEQ)));
-    }
-    mesh.start("receiver");
-    for call in &mut calls {
-        assert_eq!(call.message().await.unwrap().unwrap().accepted_through, 3);
+    for (mut mesh, has_counts) in under_both_settings() {
+        assert_eq!(run_plain(&mesh, 1, "ab").await, Ok(2));
+        mesh.kill("receiver");
+        let mut client = SenderClient::new(channel(&mesh, "sender").await);
+        let repeat = SubmitRequest { payloads: vec!["a".into()], ..request("p", 1, 0, 0) };
+        let mut calls = Vec::new();
+        for question in [request("p", 1, 0, 0), repeat, request("p", 9, 1, 1)] {
+            calls.push(client.submit(tokio_stream::once(question)).await.unwrap().into_inner());
+        }
+        let mut knowing = client.submit(tokio_stream::once(request("p", 3, 1, 1))).await.unwrap().into_inner();
+        assert_eq!(knowing.message().await.unwrap().unwrap().accepted_through, 3);
+        for call in &mut calls {
+            let answer = call.message().await.unwrap().unwrap();
+            assert_eq!(
+                (answer.accepted_through, answer.refusal.map(|it| it.next_seq)),
+                (0, Some(Refusal::UNKNOWN_SEQ))
+            );
+        }
+        mesh.start("receiver");
+        let refused = Err(Code::FailedPrecondition);
+        for (call, told) in calls.iter_mut().zip(if has_counts { [Ok(3); 3] } else { [refused, Ok(1), refused] }) {
+            assert_eq!(call.message().await.map(|it| it.unwrap().accepted_through).map_err(|it| it.code()), told);
+        }
     }
 }
 
@@ -282,85 +300,94 @@ impl OpenCall {
 /// It learns where the name stands by keeping silent, by asking, or by its next message.
 #[tokio::test]
 async fn what_a_plain_call_had_refused_during_a_catch_up_is_compared_before_it_hears_any_count() {
-    let mut mesh = counting_mesh();
-    let cases = Vec::from_iter([None, Some(0), Some(1)].into_iter().flat_map(|next| [(next, 1), (next, 2)]));
-    let name = |index| format!("p{index}");
-    for index in 0..cases.len() {
-        submit(&mesh, vec![request(&name(index), 1, 3, 1)]).await.unwrap();
-    }
-    ["receiver", "sender"].into_iter().for_each(|node| mesh.kill(node));
-    mesh.start("sender");
-    let mut calls = Vec::new();
-    for (index, &(_, bytes)) in cases.iter().enumerate() {
-        let mut call = OpenCall::new(&mesh, [request(&name(index), 1, 1, 1)]).await;
-        assert_eq!(call.answer().await, (0, 0, Some(Refusal::UNKNOWN_SEQ)));
-        call.0.send(request(&name(index), 2, 1, bytes)).unwrap();
-        assert_eq!(call.answer().await, (0, 0, Some(Refusal::UNKNOWN_SEQ)));
-        calls.push(call);
-    }
-    mesh.start("receiver");
-    mesh.succeed("send", "caught up\n");
-    for (index, (mut call, (next, bytes))) in calls.into_iter().zip(cases).enumerate() {
-        next.into_iter().for_each(|count| drop(call.0.send(request(&name(index), 3, count, 1))));
-        let outcome = call.1.message().await.map(|it| it.unwrap().saved_through).map_err(|status| status.code());
-        assert_eq!(outcome, if bytes == 1 { Ok(3) } else { Err(Code::AlreadyExists) }, "{next:?}");
+    for (mut mesh, has_counts) in under_both_settings() {
+        let cases = Vec::from_iter([None, Some(0), Some(1)].into_iter().flat_map(|next| [(next, 1), (next, 2)]));
+        let name = |index| format!("p{index}");
+        for index in 0..cases.len() {
+            submit(&mesh, vec![request(&name(index), 1, 3, 1)]).await.unwrap();
+        }
+        ["receiver", "sender"].into_iter().for_each(|node| mesh.kill(node));
+        mesh.start("sender");
+        let mut calls = Vec::new();
+        for (index, &(_, bytes)) in cases.iter().enumerate() {
+            let mut call = OpenCall::new(&mesh, [request(&name(index), 1, 1, 1)]).await;
+            assert_eq!(call.answer().await, (0, 0, Some(Refusal::UNKNOWN_SEQ)));
+            call.0.send(request(&name(index), 2, 1, bytes)).unwrap();
+            assert_eq!(call.answer().await, (0, 0, Some(Refusal::UNKNOWN_SEQ)));
+            calls.push(call);
+        }
+        mesh.start("receiver");
+        mesh.succeed("send", "caught up\n");
+        for (index, (mut call, (next, bytes))) in calls.into_iter().zip(cases).enumerate() {
+            next.into_iter().for_each(|count| drop(call.0.send(request(&name(index), 3, count, 1))));
+            let outcome = call.1.message().await.map(|it| it.unwrap().saved_through).map_err(|status| status.code());
+            // By default it hears of its third only if that has come before the sender's own word on the first two.
+            let told = if has_counts || next == Some(1) && outcome == Ok(3) { 3 } else { 2 };
+            assert_eq!(outcome, if bytes == 1 { Ok(told) } else { Err(Code::AlreadyExists) }, "{next:?}");
+        }
     }
 }
 
 #[tokio::test]
 async fn a_plain_call_cannot_go_on_behind_a_refused_message_whose_number_another_program_has_used() {
-    let mesh = counting_mesh();
-    let mut refused = OpenCall::new(&mesh, [request("p", 1, 1, scree_api::PAYLOAD_BYTES_MAX + 1)]).await;
-    assert_eq!(refused.answer().await, (0, 0, Some(1)));
-    assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
-    refused.0.send(request("p", 2, 1, 1)).unwrap();
-    assert_eq!(refused.1.message().await.map_err(|status| status.code()), Err(Code::Unavailable));
-    assert_eq!(mesh.succeed("read --from 2", ""), "a\n");
+    for (mesh, _) in under_both_settings() {
+        let mut refused = OpenCall::new(&mesh, [request("p", 1, 1, scree_api::PAYLOAD_BYTES_MAX + 1)]).await;
+        assert_eq!(refused.answer().await, (0, 0, Some(1)));
+        assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
+        refused.0.send(request("p", 2, 1, 1)).unwrap();
+        assert_eq!(refused.1.message().await.map_err(|status| status.code()), Err(Code::Unavailable));
+        assert_eq!(mesh.succeed("read --from 2", ""), "a\n");
+    }
 }
 
 #[tokio::test]
 async fn a_plain_call_hears_nothing_unasked_of_another_programs_message_and_its_own_is_compared() {
-    let mesh = counting_mesh();
-    for (name, is_same) in [("p", true), ("q", false)] {
-        let mut early = OpenCall::new(&mesh, [request(name, 1, 0, 0)]).await;
-        assert_eq!(early.answer().await, (0, 0, None));
-        early.0.send(request(name, 1, 1, 1)).unwrap();
-        while early.answer().await != (1, 1, None) {}
-        let mut other = OpenCall::new(&mesh, [request(name, 2, 1, 1)]).await;
-        while other.answer().await != (2, 2, None) {}
-        early.0.send(request(name, 2, 2, if is_same { 1 } else { 2 })).unwrap();
-        match early.1.message().await {
-            Ok(answer) => assert!(is_same && answer.as_ref().is_some_and(|it| it.accepted_through == 3), "{answer:?}"),
-            Err(status) => assert_eq!((status.code(), is_same), (Code::AlreadyExists, false)),
+    for (mesh, _) in under_both_settings() {
+        for (name, is_same) in [("p", true), ("q", false)] {
+            let mut early = OpenCall::new(&mesh, [request(name, 1, 0, 0)]).await;
+            assert_eq!(early.answer().await, (0, 0, None));
+            early.0.send(request(name, 1, 1, 1)).unwrap();
+            while early.answer().await != (1, 1, None) {}
+            let mut other = OpenCall::new(&mesh, [request(name, 2, 1, 1)]).await;
+            while other.answer().await != (2, 2, None) {}
+            early.0.send(request(name, 2, 2, if is_same { 1 } else { 2 })).unwrap();
+            match early.1.message().await {
+                Ok(answer) => {
+                    assert!(is_same && answer.as_ref().is_some_and(|it| it.accepted_through == 3), "{answer:?}")
+                }
+                Err(status) => assert_eq!((status.code(), is_same), (Code::AlreadyExists, false)),
+            }
         }
     }
 }
 
 #[tokio::test]
 async fn nor_does_it_tell_a_call_that_was_open_before_or_that_repeats_the_last_message() {
-    let mut mesh = counting_mesh();
-    let mut open = OpenCall::new(&mesh, [request("p", 1, 1, 1)]).await;
-    while open.answer().await != (1, 1, None) {}
-    mesh.kill("receiver");
-    open.0.send(request("p", 1, 0, 0)).unwrap();
-    let mut repeating = OpenCall::new(&mesh, [request("p", 1, 1, 1)]).await;
-    for call in [&mut open, &mut repeating] {
-        assert_eq!(call.answer().await, (0, 0, Some(Refusal::UNKNOWN_SEQ)));
-    }
-    // A producer that knows its next number goes on, even if it asks after each message.
-    for seq in 2..5 {
-        [request("p", seq, 1, 1), request("p", 1, 0, 0)].into_iter().for_each(|it| open.0.send(it).unwrap());
-        while open.answer().await.0 < seq {}
+    for (mut mesh, _) in under_both_settings() {
+        let mut open = OpenCall::new(&mesh, [request("p", 1, 1, 1)]).await;
+        while open.answer().await != (1, 1, None) {}
+        mesh.kill("receiver");
+        open.0.send(request("p", 1, 0, 0)).unwrap();
+        let mut repeating = OpenCall::new(&mesh, [request("p", 1, 1, 1)]).await;
+        for call in [&mut open, &mut repeating] {
+            assert_eq!(call.answer().await, (0, 0, Some(Refusal::UNKNOWN_SEQ)));
+        }
+        // A producer that knows its next number goes on, even if it asks after each message.
+        for seq in 2..5 {
+            [request("p", seq, 1, 1), request("p", 1, 0, 0)].into_iter().for_each(|it| open.0.send(it).unwrap());
+            while open.answer().await.0 < seq {}
+        }
     }
 }
 
 #[tokio::test]
 async fn a_refusal_that_was_withheld_still_comes_if_the_call_sends_again() {
-    let mut mesh = counting_mesh();
-    assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
-    mesh.kill("receiver");
-    let mut call = OpenCall::new(&mesh, [request("p", 3, 1, 1), request("p", 2, 1, 1)]).await;
-    assert_eq!([call.answer().await, call.answer().await], [(1, 1, Some(2)), (2, 1, None)]);
+    for (mut mesh, _) in under_both_settings() {
+        assert_eq!(run_plain(&mesh, 1, "a").await, Ok(1));
+        mesh.kill("receiver");
+        let mut call = OpenCall::new(&mesh, [request("p", 3, 1, 1), request("p", 2, 1, 1)]).await;
+        assert_eq!([call.answer().await, call.answer().await], [(1, 1, Some(2)), (2, 1, None)]);
+    }
 }
 
 #[tokio::test]
