@@ -254,3 +254,20 @@ def test_kafka_python_is_told_the_truth_and_leaves_no_gap_unless_it_lets_a_recor
     stream = run_scree("read", "--at", site.address("receiver", API)).stdout.splitlines()
     assert (stream[offset], late.failed()) == ("c", expires)
     assert [it for it in stream if it.isalpha()] == list("ac" if expires else "abc")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/kafka-producer-goes-on-after-a-failed-record.md"
+)
+def test_kafka_python_saves_nothing_behind_a_record_that_has_expired(stack: ExitStack, folder: Path) -> None:
+    site = Site(stack, folder)
+    fill(site, 1)
+    settings = {"request_timeout_ms": 2000, "reconnect_backoff_max_ms": 200, "delivery_timeout_ms": 3000}
+    with closing(kafka.KafkaProducer(bootstrap_servers=site.address("sender", KAFKA), **settings)) as producer:
+        producer.send(TOPIC, b"a").get(PATIENCE_S)
+        site.kill("sender")
+        eventually(producer.send(TOPIC, b"b").failed)
+        site.start("sender")
+        fill(site, 1)
+        with pytest.raises(kafka.errors.KafkaError):
+            producer.send(TOPIC, b"c").get(PATIENCE_S)

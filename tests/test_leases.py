@@ -219,6 +219,15 @@ def test_a_stopped_program_with_nothing_in_hand_makes_way_though_its_helper_runs
     assert first_position(plant) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=grpc.RpcError, reason="journal/bugs/frozen-pipeline-keeps-its-lease.md")
+def test_a_program_that_hangs_makes_way_without_a_time_limit(plant: PlainMesh, stack: ExitStack) -> None:
+    """To the read, this looks just like the slow command that must keep its lease."""
+    send(plant, 1)
+    holder = gateway(stack, plant, "read -r _; echo hanging >&2; sleep 1000; :", "--follow")
+    await_words(holder, "hanging")
+    PlainReader(stack, plant, patience_s=WATCH_S).lease(from_position=1)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_line_that_was_fenced_holds_up_no_later_turn(plant: PlainMesh, stack: ExitStack, restarts: bool) -> None:
     send(plant, 1)

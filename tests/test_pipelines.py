@@ -867,3 +867,20 @@ def test_half_a_line_is_neither_left_in_a_full_file_nor_completed_by_the_next_re
     assert (read(), path.read_text()) == (0, "open\n" * 3)
     path.write_text("op")
     assert (read(), path.read_text()) == (1, "op")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bugs/killed-read-cuts-a-line-in-a-file.md"
+)
+def test_sigkill_leaves_no_part_of_a_line_in_a_file(plant: PlainMesh, folder: Path) -> None:
+    """The limit ends the write in mid-line, as the signal would at a page's end. The signal then comes before any next step."""
+    send(plant, 2)
+    path, killer = (
+        folder / "commands",
+        ["strace", "-fqq", "-o", "/dev/null", "--inject=ftruncate:error=EIO:signal=KILL"],
+    )
+    with path.open("ab") as file:
+        words = [*killer, "prlimit", "--fsize=7", *command(plant)]
+        assert subprocess.call(words, stdout=file, restore_signals=False, timeout=PATIENCE_S) == -signal.SIGKILL
+    if path.read_text() != "open\n":
+        pytest.fail("the file ends in mid-line")

@@ -17,9 +17,9 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | loss | [what only a single receiver keeps has one copy while the status is 0](single-copy-passes-for-redundant.md) | **none** that fails | the status names it, and the scan fails |
 | loss, as a limit | [a cut-off sender, or a replaced majority, accepts what is never output](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | it was never reported as saved, and can be salvaged |
 | loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | **none** | not tried: a neighbour could keep an end's last signed position |
-| loss, as a limit | [kafka-python goes on behind an expired record](kafka-producer-goes-on-after-a-failed-record.md) | **none** | the record never reaches Scree |
+| loss, as a limit | [kafka-python goes on behind an expired record](kafka-producer-goes-on-after-a-failed-record.md) | `test_kafka_python_saves_nothing_behind...` | the record never reaches Scree |
 | loss, by an option | [with `allow_plain_counts`, another program's message passes for a caller's own](plain-counts-pass-for-the-callers-own.md) | `nor_is_it_if_plain_counts_are_allowed` | the option is off by default |
-| loss, as a limit | [SIGKILL cuts the last line in a file](killed-read-cuts-a-line-in-a-file.md) | **none** | the next read refuses to append |
+| loss, as a limit | [SIGKILL cuts the last line in a file](killed-read-cuts-a-line-in-a-file.md) | `test_sigkill_leaves_no_part_of_a_line_in_a_file` | the next read refuses to append |
 | loss, as a limit | [the only copy goes](../../docs/promises.md#limits-of-any-system), as an unsaved message with a single sender's machine | **none** | groups keep a second |
 | wrong | [a program of another user outlives a killed read](programs-slip-from-the-warden.md), and so does a process group that is under 0.1 s old when the warden is killed too | **none** | mended for both processes together; the rest takes privileges |
 | wrong | [a filter, a stop of both processes or another writer defeats the take-back from a pipe](beyond-the-pipe.md) | `BEYOND_THE_PIPE` in `tests/test_leases.py` | exclusive reads have no pipe any more |
@@ -44,7 +44,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | stop | [Kafka reads nothing from a receiver that has restarted without a sender](kafka-reads-nothing-without-a-sender.md), and [new groups are refused needlessly](new-kafka-groups-are-refused-needlessly.md) | in `tests/test_kafka_offsets.py` and `tests/test_kafka_starts.py` | |
 | stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, and for 10 s if its volume hangs at a start | **none** | needs an election for the site itself |
 | stop | [kafkajs with its default `maxRetryTime` waits up to 70 s](kafkajs-retry-reorders-records.md) | `test_a_chained_producer_with_the_default_pauses...` | going on could reorder |
-| stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
+| stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | `test_a_program_that_hangs_makes_way...` | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
 | stop | [a move while the sender is away, or of all members at once, passes for a lost site](../planned-moves.md) | **none** | `scree reset-reader` ends it |
 | stop | [a salvage refuses messages whose successors are pruned](../salvage.md) | **none** | |
