@@ -206,14 +206,26 @@ def test_a_command_makes_way_only_if_all_that_could_work_on_it_is_stopped(
         assert first_position(plant) == 1
 
 
+@pytest.mark.parametrize(
+    "script", ["sleep 1000 & kill -STOP $$", "exec timeout 1d sh -c 'kill -STOP $$'", "sh -c 'kill -STOP $$' | cat"]
+)
 def test_a_stopped_program_with_nothing_in_hand_makes_way_though_its_helper_runs(
-    plant: PlainMesh, stack: ExitStack
+    plant: PlainMesh, stack: ExitStack, script: str
 ) -> None:
     send(plant, 1)
-    holder = gateway(stack, plant, "sleep 1000 & kill -STOP $$", "--follow")
+    holder = gateway(stack, plant, script, "--follow")
     stack.callback(holder.kill)
     await_words(holder, "the active reader")
     assert first_position(plant) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=grpc.RpcError, reason="journal/bugs/frozen-pipeline-keeps-its-lease.md")
+def test_a_program_that_hangs_makes_way_without_a_time_limit(plant: PlainMesh, stack: ExitStack) -> None:
+    """To the read, this looks just like the slow command that must keep its lease."""
+    send(plant, 1)
+    holder = gateway(stack, plant, "read -r _; echo hanging >&2; sleep 1000; :", "--follow")
+    await_words(holder, "hanging")
+    PlainReader(stack, plant, patience_s=WATCH_S).lease(from_position=1)
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -289,21 +301,30 @@ def end_warden(read: subprocess.Popen[bytes]) -> None:
     os.kill(helper_of(read, b"ward"), signal.SIGKILL)
 
 
+def descendants_of(parent: int) -> list[int]:
+    children = [int(it) for it in Path(f"/proc/{parent}/task/{parent}/children").read_text().split()]
+    return children + [it for child in children for it in descendants_of(child)]
+
+
 def end_both(read: subprocess.Popen[bytes]) -> None:
     warden = helper_of(read, b"ward")
+    # It has two ends of a pipe for each process group, once it has seen that.
+    groups = {os.getpgid(it) for it in descendants_of(warden)}
+    eventually(lambda: sum(it.is_fifo() for it in Path(f"/proc/{warden}/fd").iterdir()) > 2 * len(groups))
     for sign in [signal.SIGSTOP, signal.SIGKILL]:
         os.kill(warden, sign)
         read.send_signal(sign)
 
 
-BOTH = pytest.mark.xfail(raises=AssertionError, strict=True, reason="journal/bugs/programs-slip-from-the-warden.md")
-
-
 @pytest.mark.parametrize(
     ("wrapper", "end"),
     [
-        *[(wrapper, end) for wrapper in ["timeout 100", "setsid --fork"] for end in [end_read, end_warden, None]],
-        pytest.param("", end_both, marks=BOTH),
+        *[
+            (wrapper, end)
+            for wrapper in ["timeout 100", "setsid --fork"]
+            for end in [end_read, end_warden, end_both, None]
+        ],
+        ("", end_both),
     ],
 )
 def test_no_helper_works_on_after_the_read(
@@ -338,6 +359,20 @@ def test_so_does_the_stop_of_an_idle_read(plant: PlainMesh, stack: ExitStack, tr
     eventually(lambda: standing(plant).confirmed_through == 1)
     holder.terminate()
     assert "lives" in holder.stderr.read()
+
+
+@pytest.mark.parametrize("code", [0, 1])
+def test_and_that_of_a_busy_read_without_a_lease_if_its_program_succeeds(
+    plant: PlainMesh, stack: ExitStack, code: int
+) -> None:
+    send(plant, 3)
+    daemon = "setsid --fork sh -c 'echo began >&2; sleep 5; echo lives >&2' > /dev/null"
+    script = f"trap 'exit {code}' TERM; read -r mark _; echo $mark; {daemon}; while :; do sleep 1; done"
+    words = command(plant, "--marks", "--follow", "--exec", "sh", "-c", script)
+    read = start(stack, words, stderr=subprocess.PIPE, text=True)
+    await_words(read, "began")
+    read.terminate()
+    assert ("lives" in read.stderr.read()) == (code == 0)
 
 
 def test_a_read_whose_guard_has_died_fails_and_leaves_no_line(plant: PlainMesh, stack: ExitStack) -> None:

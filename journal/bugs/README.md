@@ -14,14 +14,14 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | `nor_does_it_without_one` | mended [within parity's reach](../local-parity.md), and by `scree scan` |
 | loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | `and_those_that_it_has_listed_while_the_receiver_was_away` | only under a warning, since [the silent cases are mended](evidence-is-lost-without-a-warning.md) |
 | loss | [a Kafka consumer that reconnects while it asks for the latest offset begins late](../readers-starts.md) | `test_a_kafka_consumer_that_reconnects_is_told...` | nothing in its second question shows that it is a repeat |
-| loss | [a look under a pipeline's name lifts its refusal after a rollback](rollback-runbook-skips-commands.md) | `nor_does_a_pipeline_after_a_look_under_its_name` | mended for exclusive gateways |
 | loss | [what only a single receiver keeps has one copy while the status is 0](single-copy-passes-for-redundant.md) | **none** that fails | the status names it, and the scan fails |
 | loss, as a limit | [a cut-off sender, or a replaced majority, accepts what is never output](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | it was never reported as saved, and can be salvaged |
 | loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | **none** | not tried: a neighbour could keep an end's last signed position |
-| loss, as a limit | [kafka-python goes on behind an expired record](kafka-producer-goes-on-after-a-failed-record.md) | **none** | the record never reaches Scree |
-| loss, as a limit | [SIGKILL cuts the last line in a file](killed-read-cuts-a-line-in-a-file.md) | **none** | the next read refuses to append |
+| loss, as a limit | [kafka-python goes on behind an expired record](kafka-producer-goes-on-after-a-failed-record.md) | `test_kafka_python_saves_nothing_behind...` | the record never reaches Scree |
+| loss, by an option | [with `allow_plain_counts`, another program's message passes for a caller's own](plain-counts-pass-for-the-callers-own.md) | `nor_is_it_if_plain_counts_are_allowed` | the option is off by default |
+| loss, as a limit | [SIGKILL cuts the last line in a file](killed-read-cuts-a-line-in-a-file.md) | `test_sigkill_leaves_no_part_of_a_line_in_a_file` | the next read refuses to append |
 | loss, as a limit | [the only copy goes](../../docs/promises.md#limits-of-any-system), as an unsaved message with a single sender's machine | **none** | groups keep a second |
-| wrong | [a program outlives a read that is killed with its warden, or runs as another user](programs-slip-from-the-warden.md) | `BOTH` in `tests/test_leases.py` | mended for either process alone, and for wrappers |
+| wrong | [a program of another user outlives a killed read](programs-slip-from-the-warden.md), and so does a process group that is under 0.1 s old when the warden is killed too | **none** | mended for both processes together; the rest takes privileges |
 | wrong | [a filter, a stop of both processes or another writer defeats the take-back from a pipe](beyond-the-pipe.md) | `BEYOND_THE_PIPE` in `tests/test_leases.py` | exclusive reads have no pipe any more |
 | wrong | [kafkajs reorders overlapping sends under long retry times](kafkajs-retry-reorders-records.md) | `test_a_send_that_sleeps_through_the_probe...` | a refusal would end every correct kafkajs producer |
 | wrong | [a new librdkafka group that loses its partition jumps to an end](librdkafka-restarts-a-partition-after-a-late-end.md) | `LATE_END` in `tests/test_kafka_starts.py` | mended for groups in `readers` |
@@ -40,11 +40,11 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | slow | [a restart under attack stops a single end's stream for 4 to 5 s](../restart-as-a-pause.md) | **none**; `bench/limits restarts` measures it | 0.7 to 1.0 s was built, and let a retired key in |
 | slow | [packets that wait in the sender's own line are sent again](../repeats.md#drawn-meshes) | **none** | traced on three drawn meshes; not tried |
 | slow | [the busiest producer waits longest at a full window](../line-at-a-full-window.md) | **none** | the sender cannot see its backlog |
-| stop | what independent tests have found at the limits, behind proxies, between members, in the mesh and in the runbooks | the scripts in `tests/open_bugs`; [known issues](../../docs/known-issues.md) describes each | not tried |
+| stop | what independent tests have found at the limits, between members, in the mesh and in the runbooks | the scripts in `tests/open_bugs`; [known issues](../../docs/known-issues.md) describes each | not tried |
 | stop | [Kafka reads nothing from a receiver that has restarted without a sender](kafka-reads-nothing-without-a-sender.md), and [new groups are refused needlessly](new-kafka-groups-are-refused-needlessly.md) | in `tests/test_kafka_offsets.py` and `tests/test_kafka_starts.py` | |
 | stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, and for 10 s if its volume hangs at a start | **none** | needs an election for the site itself |
 | stop | [kafkajs with its default `maxRetryTime` waits up to 70 s](kafkajs-retry-reorders-records.md) | `test_a_chained_producer_with_the_default_pauses...` | going on could reorder |
-| stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | **none** | it looks like a slow one |
+| stop | [a gateway that hangs keeps its lease](frozen-pipeline-keeps-its-lease.md), unless it has `--exec --time-limit` | `test_a_program_that_hangs_makes_way...` | it looks like a slow one |
 | stop | [a consumer is refused beside a group with its `client.id`, and a vanished one keeps its place behind a TCP proxy](../kafka-asks-or-refuses.md) | **none** | |
 | stop | [a move while the sender is away, or of all members at once, passes for a lost site](../planned-moves.md) | **none** | `scree reset-reader` ends it |
 | stop | [a salvage refuses messages whose successors are pruned](../salvage.md) | **none** | |
@@ -258,6 +258,12 @@ A bug is fixed unless it is [listed above](#open).
 - [The hint to resume did not survive a shell](resume-hint-does-not-survive-a-shell.md)
 - [A retired group drew clients from the live one](retired-group-draws-clients.md)
 - [A returning sender group set nothing aside](returning-group-sets-nothing-aside.md)
+- [A look under a pipeline's name let it skip commands after a rollback](look-frees-a-pipeline.md)
+- [A stopped program behind a wrapper kept its lease](stopped-program-behind-a-wrapper.md)
+- [A graceful stop of a busy read killed the daemons of finished commands](graceful-stop-kills-daemons.md)
+- [Clients stayed at a follower after HAProxy was reloaded](haproxy-reload-strands-clients.md)
+- [Every call to a group bore its first member's name](calls-bear-the-first-members-name.md)
+- [A member that had lost power stayed unheard behind a gRPC proxy](rebooted-member-stays-unheard.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
 - [`scree salvage` refused a member's anchor](salvage-refuses-a-members-anchor.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)

@@ -16,7 +16,8 @@ use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
-use crate::reply::{root_cause, screened};
+use crate::reply::{Screened, root_cause, screened};
+use crate::silence;
 
 /// `grpc.health.v1` says `SERVING` for this name while a member leads, even if it cannot serve yet. An end that the
 /// far end has not admitted since its start says `UNKNOWN`. It may be retired, so any other goes first.
@@ -31,14 +32,18 @@ const LEADER_WAIT_MAX: Duration = Duration::from_secs(3);
 const FIRST_ANSWER_WAIT_MAX: Duration = Duration::from_secs(1);
 /// A member that has restarted may be handed the lead as soon as it has caught up.
 const REDIAL_GAP: Duration = Duration::from_millis(100);
+/// A gRPC proxy answers pings, and does not notice that a member has lost power and booted again. A new call reaches it.
+const CALL_RENEWAL_GAP: Duration = Duration::from_secs(5);
 const UNHEARD: &str = "it does not answer";
 
 /// The calls to the members end when this is dropped.
+#[derive(Debug)]
 pub struct Leadership {
     claims: Arc<watch::Sender<Vec<Claim>>>,
     _watchers: JoinSet<()>,
 }
 
+#[derive(Debug)]
 struct Claim {
     address: String,
     /// It outlasts a lost connection, so that a leader which wakes from a pause does not pass for the newest.
@@ -79,16 +84,18 @@ impl Leadership {
         Leadership { _watchers: watchers.collect(), claims }
     }
 
-    /// Its index among the members.
-    pub async fn leader(&self) -> io::Result<usize> {
+    /// Its index among the members. Until another is known, one that has the client's calls keeps them.
+    pub async fn leader(&self) -> Result<usize, String> {
+        let in_use = |claims: &[Claim]| claims.iter().position(|it| it.uses > 0);
         let mut claims = self.claims.subscribe();
-        let _ = timeout(FIRST_ANSWER_WAIT_MAX, claims.wait_for(|claims| newest(claims).is_some())).await;
+        let _ = timeout(FIRST_ANSWER_WAIT_MAX, claims.wait_for(|it| newest(it).or(in_use(it)).is_some())).await;
+        let choose = |claims: &[Claim]| newest(claims).or(in_use(claims)).or_else(|| newest_heard(claims));
         let rest = LEADER_WAIT_MAX - FIRST_ANSWER_WAIT_MAX;
-        let _ = timeout(rest, claims.wait_for(|claims| newest_heard(claims).is_some())).await;
+        let _ = timeout(rest, claims.wait_for(|claims| choose(claims).is_some())).await;
         let claims = claims.borrow();
-        newest_heard(&claims).ok_or_else(|| {
+        choose(&claims).ok_or_else(|| {
             let state = |claim: &Claim| format!("{}: {}", claim.address, claim.failure.as_deref().unwrap_or("it runs"));
-            io::Error::other(format!("no member leads ({})", Vec::from_iter(claims.iter().map(state)).join("; ")))
+            format!("no member leads ({})", Vec::from_iter(claims.iter().map(state)).join("; "))
         })
     }
 
@@ -157,28 +164,38 @@ async fn listen_while_needed(open: impl Fn() -> Channel, claims: Arc<watch::Send
 async fn listen(channel: Channel, claims: &watch::Sender<Vec<Claim>>, index: usize) {
     let mut health = HealthClient::new(screened(channel));
     loop {
-        let call = async {
-            let question = HealthCheckRequest { service: LEADER_SERVICE.into() };
-            let answers = health.watch(question.clone()).await?;
-            let (mut serial, mut answers, mut is_first) = (serial_in(&answers), answers.into_inner(), true);
-            while let Some(answer) = answers.message().await? {
-                let leads = answer.status() == ServingStatus::Serving;
-                if !std::mem::take(&mut is_first) && leads && serial.is_some() {
-                    serial = health.check(question.clone()).await.ok().as_ref().and_then(serial_in);
-                }
-                claims.send_modify(|claims| {
-                    let claim = &mut claims[index];
-                    claim.serial = serial;
-                    claim.leads_since = leads.then(|| claim.leads_since.unwrap_or_else(Instant::now));
-                    (claim.failure, claim.is_last_resort) = (None, answer.status() == ServingStatus::Unknown);
-                });
-            }
-            Ok::<_, Status>(())
-        };
-        let failure = call.await.map_or_else(|status| root_cause(&status), |()| "it ended the call".to_owned());
-        claims.send_modify(|claims| claims[index].failure = Some(failure));
-        sleep(REDIAL_GAP).await;
+        if let Err(status) = hear(&mut health, claims, index).await {
+            claims.send_modify(|claims| claims[index].failure = Some(root_cause(&status)));
+            sleep(REDIAL_GAP).await;
+        }
     }
+}
+
+/// One call, until that is to be renewed.
+async fn hear(
+    health: &mut HealthClient<Screened<Channel>>,
+    claims: &watch::Sender<Vec<Claim>>,
+    index: usize,
+) -> Result<(), Status> {
+    let question = HealthCheckRequest { service: LEADER_SERVICE.into() };
+    let Ok(call) = timeout(silence::WAIT_MIN, health.watch(question.clone())).await else { return Ok(()) };
+    let call = call?;
+    let (mut serial, mut answers, mut is_first) = (serial_in(&call), call.into_inner(), true);
+    while let Ok(answer) = timeout(CALL_RENEWAL_GAP, answers.message()).await {
+        let status = answer?.ok_or_else(|| Status::unavailable("it ended the call"))?.status();
+        if !std::mem::take(&mut is_first) && status == ServingStatus::Serving && serial.is_some() {
+            let Ok(check) = timeout(silence::WAIT_MIN, health.check(question.clone())).await else { break };
+            serial = check.ok().as_ref().and_then(serial_in);
+        }
+        claims.send_modify(|claims| {
+            let claim = &mut claims[index];
+            claim.serial = serial;
+            claim.leads_since =
+                (status == ServingStatus::Serving).then(|| claim.leads_since.unwrap_or_else(Instant::now));
+            (claim.failure, claim.is_last_resort) = (None, status == ServingStatus::Unknown);
+        });
+    }
+    Ok(())
 }
 
 fn serial_in<T>(response: &Response<T>) -> Option<u64> {

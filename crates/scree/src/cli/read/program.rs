@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::FutureExt;
 use futures_util::future::{FusedFuture, OptionFuture, maybe_done};
 use nix::sys::signal::{Signal, kill};
+use rustix::fs::fstat;
 use rustix::process::{Pid, WaitId, WaitIdOptions, getpid, kill_process, waitid};
 use rustix::stdio::dup2_stdout;
 use scree_api::v1::ReadRequest;
@@ -21,7 +22,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Code;
 
-use super::family::{Family, children_of, is_stopped};
+use super::family::{Family, children_of, is_intake_stopped, is_stopped};
 use super::ledger::Ledger;
 use super::shared::SharedLedger;
 use super::signals::{catch, end_by};
@@ -50,7 +51,10 @@ pub struct Program {
 struct Supervisor {
     ledger: SharedLedger,
     family: Family,
+    input_inode: u64,
     has_time_limit: bool,
+    is_exclusive: bool,
+    signal: watch::Receiver<Option<Signal>>,
 }
 
 impl Program {
@@ -63,17 +67,20 @@ impl Program {
 
     /// Any other child of this process must have been started before.
     pub fn start(options: &Read, channel: Channel, input: PipeReader, ledger: SharedLedger) -> Result<Program> {
+        let ((report, signal), is_exclusive) = (watch::channel(None), options.exclusive);
         let supervisor = Supervisor {
             ledger: ledger.clone(),
             family: Family::found()?,
+            input_inode: fstat(&input)?.st_ino,
             has_time_limit: options.time_limit.is_some(),
+            is_exclusive,
+            signal: signal.clone(),
         };
         let warden = helper("ward").arg("--").args(&options.exec).stdin(input).stdout(Stdio::piped()).spawn();
         let warden = warden.context("cannot start the process that ends the program with this one")?;
-        let is_exclusive = options.exclusive;
         // The last run may have ended before it had confirmed what this one goes on after.
         let opening = options.after.clone().filter(|it| it.mark.is_some()).map(|it| Place { token: None, ..it });
-        let ((done, to_confirm), (report, signal)) = (watch::channel(opening), watch::channel(None));
+        let (done, to_confirm) = watch::channel(opening);
         let (parent, ending) = (Pid::from_child(&warden), ledger.clone());
         // No signal reaches the program's group by itself. The lease lasts until the exit, or a standby would work beside it.
         catch(move |signal| {
@@ -144,7 +151,9 @@ impl Supervisor {
         }
         // What the finished commands of a program have left running is theirs to keep.
         let has_exited = warden.try_wait().is_ok_and(|status| status.is_some_and(|it| it.code().is_some()));
-        if !has_exited || self.ledger.ask(Ledger::may_be_working) {
+        // Without a lease, lines wait in the pipe or the program's buffer. Only its code tells that it has not begun them.
+        let has_left_in_order = !self.is_exclusive && outcome.is_ok() && self.signal.borrow().is_some();
+        if !has_exited || !has_left_in_order && self.ledger.ask(Ledger::may_be_working) {
             tokio::select! {
                 never = &mut watching => match never {},
                 () = self.kill(&mut warden) => {}
@@ -192,8 +201,8 @@ impl Supervisor {
             let (children, is_wholly) =
                 (is_late.then(|| children_of(warden)), self.ledger.ask(Ledger::has_line_in_hand));
             let seems_stopped = children.is_some_and(|children| match is_wholly {
-                true => !children.is_empty() && children.iter().all(|&child| is_stopped(child, true)),
-                false => children.first().is_some_and(|&program| is_stopped(program, false)),
+                true => !children.is_empty() && children.iter().all(|&child| is_stopped(child)),
+                false => children.first().is_some_and(|&program| is_intake_stopped(program, self.input_inode)),
             });
             let look = seems_stopped.then(|| self.family.activity_of_stopped()).filter(|it| !it.is_empty());
             let is_stopped = std::mem::replace(&mut last_look, look) == last_look && last_look.is_some();
@@ -255,7 +264,7 @@ async fn confirm(
             reader: reader.clone(),
             // What was done before this run may be confirmed even while another holds the lease.
             exclusive: is_exclusive && token.is_none() && opening == Some(position),
-            done_through: Some(position),
+            done_through: opening,
             after: mark,
             fencing_token: token.unwrap_or_default(),
             ..ReadRequest::default()
