@@ -29,12 +29,12 @@ ln -s ../systemd-journald.service package/units/sysinit.target.wants
 cp /lib/systemd/system-generators/systemd-fstab-generator package/generators
 cp -r {ROOT}/deploy/ansible playbooks
 echo '[]' > playbooks/roles/scree/tasks/install.yml
-ip link set lo up; ip link add bridge0 up type bridge; ip address add 10.213.0.254/24 dev bridge0
+ip link set lo up; ip link add bridge0 up type bridge; ip address add 10.213.0.254/8 dev bridge0
 """
 BOOT = r"""
 set -e
 touch ready; until ip link set eth0 up 2>/dev/null; do sleep 0.05; done
-ip link set lo up; ip address add $1/24 dev eth0
+ip link set lo up; ip address add $1/8 dev eth0
 mount -t tmpfs -o mode=755 none root; cd root
 mkdir -p usr etc/systemd/system proc sys dev run tmp var/{tmp,log,lib,cache} root mnt srv old; chmod 1777 tmp var/tmp
 for it in bin sbin lib lib64; do ln -s usr/$it $it; done
@@ -117,7 +117,7 @@ class Workstation(Shell):
         (self.files / "ssh").write_text(SSH)
         (self.files / "ssh").chmod(0o755)
 
-    def play(self, playbook: str, options: str = "") -> Outcome:
+    def ansible_settings(self) -> str:
         settings = {
             "HOME": f"{self.folder}/ansible",
             "REMOTE_TMP": f"{self.folder}/ansible/remote",
@@ -129,8 +129,10 @@ class Workstation(Shell):
             "SSH_USETTY": 0,
             "PYTHON_INTERPRETER": "/usr/bin/python3",
         }
-        environment = " ".join(f"ANSIBLE_{name}={value}" for name, value in settings.items())
-        program = f"LC_ALL=C.UTF-8 {environment} {sys.executable} -m ansible playbook"
+        return "LC_ALL=C.UTF-8 " + " ".join(f"ANSIBLE_{name}={value}" for name, value in settings.items())
+
+    def play(self, playbook: str, options: str = "") -> Outcome:
+        program = f"{self.ansible_settings()} {sys.executable} -m ansible playbook"
         return self.run(f"{program} -i hosts.ini playbooks/{playbook}.yml {options}")
 
     def must_play(self, playbook: str, options: str = "") -> None:
@@ -139,8 +141,8 @@ class Workstation(Shell):
 
 
 class Machine(Shell):
-    def __init__(self, desk: Workstation, number: int) -> None:
-        self.desk, self.address = desk, f"10.213.0.{number}"
+    def __init__(self, desk: Workstation, number: int, address: str = "") -> None:
+        self.desk, self.address = desk, address or f"10.213.0.{number}"
         self.pid = desk.must(f"""
             mkdir -p machine-{number}/{{root,upper,work}} {desk.cgroup}/{number}; cd machine-{number}
             (echo $BASHPID > {desk.cgroup}/{number}/cgroup.procs

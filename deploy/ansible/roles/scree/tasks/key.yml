@@ -1,6 +1,6 @@
 - name: Make the node's folder
   ansible.builtin.file: {path: "{{ item.path }}", state: directory, owner: "{{ item.owner }}", mode: "755"}
-  loop: [{path: /etc/scree, owner: root}, {path: "{{ scree_folder }}", owner: scree}]
+  loop: [{path: "{{ scree_folders }}", owner: root}, {path: "{{ scree_folder }}", owner: scree}]
 
 - name: Make the secret, which never leaves this machine
   ansible.builtin.shell:

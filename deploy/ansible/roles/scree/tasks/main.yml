@@ -5,13 +5,18 @@
   ansible.builtin.stat: {path: "{{ scree_config }}"}
   register: scree_installed
 
+- name: Look for its key
+  ansible.builtin.stat: {path: "{{ scree_folder }}/node.key"}
+  register: scree_key
+  when: not scree_installed.stat.exists
+
 - name: Make the node's key
   ansible.builtin.include_tasks: key.yml
   when: not scree_installed.stat.exists
 
 - name: Bring what the offline CA has signed
   ansible.builtin.include_tasks: enrol.yml
-  when: not scree_installed.stat.exists and scree_source is directory
+  when: not scree_installed.stat.exists and scree_is_signed
 
 - name: Look whether it has ever been started
   ansible.builtin.stat: {path: "{{ scree_unstarted }}"}
@@ -28,4 +33,4 @@
 
 - name: See that it stays up
   ansible.builtin.import_tasks: running.yml
-  when: scree_installed.stat.exists or scree_source is directory
+  when: scree_installed.stat.exists or scree_is_signed

@@ -16,6 +16,8 @@ scree_stream_pattern: '(?m)^ *\[endpoint\.streams\.([\w-]+)\]'
 scree_stream_section: "{{ (lookup('file', scree_declared ~ '/config.toml') ~ '\n') | regex_findall(scree_section_pattern % scree_stream) | join }}"
 scree_section_pattern: '(?ms)^ *\[endpoint\.streams\.%s[\].].*?(?=^ *\[[a-z]|\Z)'
 scree_source: "{{ scree_mesh }}/{{ scree_node }}"
+# A key that this run has made cannot be, though the offline CA has a folder for the machine that it is to replace.
+scree_is_signed: "{{ scree_key.stat.exists and scree_source is directory }}"
 # Where the streams are declared. A member that a group has grown by has only its charter there, and goes by the first.
 scree_declared: "{{ scree_source if (scree_source ~ '/config.toml') is file else scree_mesh ~ '/' ~ scree_instance }}"
 scree_has_tls: "{{ (scree_pki ~ '/' ~ scree_instance ~ '.crt') is file }}"
