@@ -110,6 +110,7 @@ fn serve(
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let (node, endpoint, is_member) = (config.node, config.endpoint()?, peers.is_some());
+    scree_node::process::return_freed_memory()?;
     let mesh = site::mesh::open(config, &identity, network, is_member)?;
     let tenant = Tenant {
         config: config.clone(),

@@ -1,5 +1,4 @@
 //! What every node has, relay or endpoint: its config, its keys and charter, and the handling of its process.
-#![forbid(unsafe_code)]
 
 pub mod address;
 pub mod anchor_place;

@@ -2,6 +2,7 @@
 
 mod advice;
 mod log;
+mod memory;
 mod restart;
 mod resumption;
 
@@ -20,6 +21,7 @@ pub use self::advice::{advice_for, dedicate_thread};
 pub use self::log::{
     await_log, flush as flush_log, is_log_behind, last_words, log_to_stderr, printable, say, write_in_background,
 };
+pub use self::memory::return_freed_memory;
 pub use self::restart::start_again;
 pub use self::resumption::Lookout;
 
