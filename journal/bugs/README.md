@@ -177,6 +177,7 @@ A bug is fixed unless it is [listed above](#open).
 - [One refused datagram ended UDP offload](one-refused-datagram-ends-offload.md)
 - [A stale mapping in a NAT kept a link on TCP](stale-mapping-keeps-a-link-on-tcp.md)
 - [Neighbours held a start for one wait after another](neighbours-hold-a-start-in-turns.md)
+- [Handovers and restarts took an endpoint with eight streams past its memory](freed-memory-adds-up.md)
 - [A producer that retried slowly never got into a full window](slow-retrier-starves-in-the-line.md)
 - [A stall at the end of flooding's turn added to the next turn's](a-stall-outlasts-floodings-turn.md)
 - [`Describe` named an end short of what had been read](describe-names-too-short-an-end.md)
