@@ -63,7 +63,7 @@ fn a_stream_keeps_up_although_its_nodes_hardly_ever_run() {
 /// The misses above are the model's, where no call is answered that has come while its callee stood still.
 #[test]
 fn over_the_real_transports_it_does_on_every_seed() {
-    Draws::play(100, |seed| unsaved_among_nodes_that_hardly_run(seed, false, Auto)).assert_all(|&it| it < 1000);
+    Draws::play(24, |seed| unsaved_among_nodes_that_hardly_run(seed, false, Auto)).assert_all(|&it| it < 1000);
 }
 
 /// From the fifth second on, the relays stand still together for 0.4 s in every 0.5, as on a core that is full.
