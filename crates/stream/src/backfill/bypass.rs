@@ -32,7 +32,7 @@ pub struct Unwritten {
 }
 
 impl Bypass {
-    /// After each chore. `blockage` is `None` unless the disk has been full while a named reader has a hole ahead.
+    /// After each chore. `blockage` is `None` unless the disk has been full while a reader has a hole ahead.
     pub fn handle_done(&mut self, blockage: Option<Blockage>, has_found_no_room: bool, awaited: Option<u64>) {
         self.blocked_at = blockage.filter(|_| has_found_no_room || self.blocked_at == blockage);
         if self.blocked_at.is_none() {

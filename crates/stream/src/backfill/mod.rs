@@ -57,8 +57,10 @@ pub struct Backfiller {
     pub lends_room: bool,
     /// Readers are held for a backlog. A backfill could take the room for that, which only they could make again.
     pub is_backlog_first: bool,
-    /// The disk has been full while a named reader has had a hole ahead. Only that backfill can make room.
+    /// The disk has been full while a reader has had a hole ahead. Only its reading, or its time to read, can make room.
     is_cramped: bool,
+    /// The last write of the far end's backfill has failed, and not for want of room.
+    is_fill_failing: bool,
     bypass: Bypass,
     /// For the next tending.
     far_ages: Option<Vec<Age>>,
@@ -148,6 +150,7 @@ impl Backfiller {
             lends_room: false,
             is_backlog_first: false,
             is_cramped: false,
+            is_fill_failing: false,
             bypass: Bypass::default(),
             far_ages: None,
             ageing_since: None,
@@ -231,7 +234,7 @@ impl Backfiller {
         self.ageing_since = is_ageing.then(|| self.ageing_since.unwrap_or(now));
     }
 
-    /// A receiver calls it with each timeout and before each chore. A process that was frozen has served nobody meanwhile.
+    /// A receiver or a follower calls it with each timeout and chore. A process that was frozen has served nobody meanwhile.
     pub fn note_awake(&mut self, now: Instant) {
         if self.awake_at.replace(now).is_some_and(|then| now - then > AWAKE_GAP_MAX) {
             let counted_from = Instant::START + (now.since_start() - AWAKE_GAP_MAX);
@@ -329,10 +332,14 @@ impl Backfiller {
         self.find_holes();
         self.share_refusals(outbox);
         let is_full = result.as_ref().is_err_and(is_full);
-        self.is_cramped = (self.is_cramped || self.inventory.lacks_room || is_full) && self.has_unconfirmed_holes();
+        let (hole, is_fill) = (self.first_hole_for_readers(), self.pull().is_some_and(Pull::is_writing));
+        self.is_cramped = (self.is_cramped || self.inventory.lacks_room || is_full) && hole.is_some();
+        if is_fill && result.is_err() {
+            self.is_fill_failing = !is_full;
+        }
         self.bypass.handle_done(
-            self.first_unconfirmed_hole().filter(|_| self.is_cramped).map(|first| (first, self.watermark())),
-            is_full && self.pull().is_some_and(Pull::is_writing),
+            hole.filter(|_| self.is_cramped).map(|first| (first, self.watermark())),
+            is_full && is_fill,
             Some(self.inventory.least_awaited).filter(|&position| position < u64::MAX),
         );
         let result = match peers_job {
@@ -416,9 +423,15 @@ impl Backfiller {
         !self.inventory.held.within(spans).is_empty()
     }
 
-    /// A chore has found the disk full, or has failed.
-    pub fn is_short_of_room(&self) -> bool {
-        self.inventory.lacks_room || self.failure.is_some()
+    /// Readers get their backfills from memory, if they wait for any.
+    pub fn is_cramped(&self) -> bool {
+        self.is_cramped
+    }
+
+    /// What the far end has cannot be read there, or cannot be written here.
+    pub fn is_backfill_stuck(&self) -> bool {
+        let is_deferred = |exchange: &Exchange| !exchange.answers.deferred.within(&self.unreadable).is_empty();
+        self.is_fill_failing && self.needs_far_end() || self.exchange.as_ref().is_some_and(is_deferred)
     }
 
     /// It lacks saved messages that only the far end can give.
@@ -556,6 +569,12 @@ impl Backfiller {
         self.open_holes().at_or_after(first).map(|hole| hole.first.max(first))
     }
 
+    /// The one that pruning waits for, or else any that a reader could be at while its messages age.
+    fn first_hole_for_readers(&self) -> Option<u64> {
+        let ages = self.role == Role::Receiver && self.receivers_limits.keep_age().is_some();
+        self.first_unconfirmed_hole().or_else(|| ages.then(|| Some(self.open_holes().iter().next()?.first))?)
+    }
+
     fn pull(&self) -> Option<&Pull> {
         self.exchange.as_ref()?.pull.as_ref()
     }
@@ -606,7 +625,7 @@ impl Backfiller {
                 }
             }
             Yield::Filled { bytes } => {
-                self.refilled_bytes += bytes;
+                (self.refilled_bytes, self.is_fill_failing) = (self.refilled_bytes + bytes, false);
                 let pull = self.exchange.as_mut().and_then(|exchange| exchange.pull.as_mut());
                 pull.and_then(Pull::note_written).into_iter().for_each(|span| self.repeats.note_written(span));
             }

@@ -347,6 +347,7 @@ impl<E: Machine> Replica<E> {
     fn follow_ageing(&mut self, now: Instant) {
         if let Some(Role::Follower(backfiller)) = &mut self.role {
             let leaders = self.member.leader().and_then(|it| decode::<SoftState>(self.member.soft_state(it)).ok());
+            backfiller.note_awake(now);
             backfiller.set_ageing(now, leaders.is_some_and(|it| !it.is_receiver_away));
         }
     }
@@ -384,7 +385,10 @@ impl<E: Machine> Replica<E> {
 
     fn poll_chore(&mut self, now: Instant) -> Option<Job> {
         match self.role.as_mut()? {
-            Role::Follower(backfiller) => backfiller.poll_job(now, None),
+            Role::Follower(backfiller) => {
+                backfiller.note_awake(now);
+                backfiller.poll_job(now, None)
+            }
             Role::Leader(reign) => reign.machine.poll_job(now, Worker::Background),
         }
     }

@@ -302,3 +302,19 @@ fn a_receiver_that_can_serve_nobody_ages_nothing() {
         assert!(pruned(world) > Some(0));
     }
 }
+
+#[test]
+fn the_time_for_which_followers_are_frozen_is_no_age() {
+    let settings = Settings { segment_bytes: 1 << 10, keep_seconds: Some(30), ..Settings::default() };
+    let world = &mut World::new(1, [1, 3], settings, 2);
+    work(world);
+    settle(world);
+    for _ in 0..5 {
+        let until = world.now + 8 * SECOND;
+        world.receivers.hosts.iter_mut().for_each(|host| host.paused_until = until);
+        world.run_for(9 * SECOND).unwrap();
+    }
+    fail_over::<Receiver>(world);
+    world.run_for(3 * SECOND).unwrap();
+    assert_eq!(world.reports().flatten().map(|report| report.pruned_through).max(), Some(0));
+}

@@ -228,6 +228,34 @@ fn nor_does_it_while_the_sender_answers_and_no_backfill_gets_through() -> Outcom
     Ok(())
 }
 
+#[test]
+fn nor_does_it_while_the_sender_cannot_read_the_only_copy() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    world.followers.clear();
+    world.sites[0].host.disk.fail_reads(true);
+    restart_receiver_on(world, SimDisk::default());
+    world.run_for(2 * KEEP)?;
+    assert!(matches!(read(world, 1, false), Err(ReadError::Unreadable { .. })));
+    world.sites[0].host.disk.fail_reads(false);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert_eq!(watermarks(world), [0, 0]);
+    world.run_until("pruning", |world| watermarks(world).iter().all(|&position| position > 0))
+}
+
+#[test]
+fn a_reader_without_a_name_gets_through_a_hole_that_there_is_no_room_for_before_that_ages() -> Outcome {
+    let mut world = World::new(1, Settings { segment_bytes: 20_000, ..by_age() }, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
+    save_more_than_the_limit(&mut world)?;
+    let (disk, end) = (SimDisk::default(), sender_report(&mut world).saved_through);
+    disk.set_capacity(Some(300_000));
+    restart_receiver_on(&mut world, disk);
+    world.run_for(A_WHILE)?;
+    assert!(!receiver(&mut world).report().missing.is_empty());
+    read_slowly(&mut world, 1, end, Duration::from_millis(10)).unwrap();
+    world.run_until("room", |world| world.is_healthy())
+}
+
 /// The leader's config lacks a reader's name, which the other members have.
 #[test]
 fn a_full_sender_prunes_nothing_for_a_receiver_whose_readers_are_disputed() -> Outcome {
