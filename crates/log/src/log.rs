@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -257,7 +257,7 @@ impl Log {
 
     /// What [`Log::drop_oldest`] would leave.
     pub fn bytes_after_oldest(&self) -> u64 {
-        self.bytes().saturating_sub(self.oldest_sealed(&Spans::default()).map_or(0, |oldest| oldest.bytes))
+        self.bytes().saturating_sub(self.oldest_sealed(&Spans::default(), Unbounded).map_or(0, |oldest| oldest.bytes))
     }
 
     /// Does a slice of the work that is kept off the appenders' path, and says whether more is waiting.
@@ -285,12 +285,21 @@ impl Log {
 
     /// The last position of the segment that [`Log::drop_oldest`] would remove. `None` while that is being written.
     pub fn oldest(&self) -> Option<u64> {
-        self.oldest_but(&Spans::default())
+        self.oldest_sealed(&Spans::default(), Unbounded).map(|segment| segment.last)
     }
 
-    /// The same among those that have none of the `spared` positions.
-    pub fn oldest_but(&self, spared: &Spans) -> Option<u64> {
-        self.oldest_sealed(spared).map(|segment| segment.last)
+    /// The same for those that have none of the `spared` positions, in the order in which they would go. It ends with the
+    /// one that reaches either bound.
+    pub fn oldest_files_but(&self, spared: &Spans, (files_max, bytes_max): (usize, u64)) -> Vec<u64> {
+        let (mut lasts, mut bytes, mut from) = (Vec::new(), 0u64, Unbounded);
+        while lasts.len() < files_max
+            && bytes < bytes_max
+            && let Some(segment) = self.oldest_sealed(spared, from)
+        {
+            lasts.push(segment.last);
+            (bytes, from) = (bytes.saturating_add(segment.bytes), Excluded(segment.id));
+        }
+        lasts
     }
 
     /// The highest position that is followed by `bytes` of whole segments which end by `through`, or 0. Each counts by
@@ -336,11 +345,13 @@ impl Log {
     }
 
     pub fn drop_oldest(&self) -> io::Result<()> {
-        self.drop_oldest_but(&Spans::default())
+        self.drop_oldest_but(&Spans::default(), u64::MAX)
     }
 
-    pub fn drop_oldest_but(&self, spared: &Spans) -> io::Result<()> {
-        self.oldest_sealed(spared).map_or(Ok(()), |segment| self.shorten(segment, 0))
+    /// It stays if it goes beyond `through`.
+    pub fn drop_oldest_but(&self, spared: &Spans, through: u64) -> io::Result<()> {
+        let oldest = self.oldest_sealed(spared, Unbounded).filter(|segment| segment.last <= through);
+        oldest.map_or(Ok(()), |segment| self.shorten(segment, 0))
     }
 
     /// The positions of the files that were still being written at the start, as far as it could read them.
@@ -420,8 +431,8 @@ impl Log {
         next.into_iter().for_each(|next| self.evict_before(next));
     }
 
-    fn oldest_sealed(&self, spared: &Spans) -> Option<Segment> {
-        let (index, mut from) = (self.index(), Unbounded);
+    fn oldest_sealed(&self, spared: &Spans, mut from: Bound<SegmentId>) -> Option<Segment> {
+        let index = self.index();
         loop {
             let oldest = index.range((from, Unbounded)).next()?;
             from = match spared.at_or_after(oldest.id.first).filter(|span| span.first <= oldest.last) {

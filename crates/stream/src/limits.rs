@@ -39,6 +39,10 @@ pub const PRUNED_CHECKSUMS_MAX: usize = 1 << 18;
 pub const PEER_CHECKSUMS_MAX: usize = scree_group::DIRECT_BYTES_MAX / 40;
 /// A sender's tending prunes no further file once it has read this much for their checksums, unless the disk is full.
 pub const PRUNED_BYTES_PER_TENDING: usize = 64 << 20;
+/// No tending removes a further file after so many, or after so many bytes, beside as much as the log has just grown by.
+/// A member's snapshots wait for the same worker.
+pub const REMOVED_FILES_PER_TENDING: usize = 128;
+pub const REMOVED_BYTES_PER_TENDING: u64 = 512 << 20;
 
 /// The most that a mesh endpoint takes as one item.
 pub const ITEM_BYTES_MAX: usize = 1 << 20;
@@ -140,7 +144,7 @@ pub const OPEN_SHARE: u32 = 8;
 /// But no sooner than this after its first message, since each costs some syncs, and no later, since it has no parity.
 pub const OPEN_AGE_MIN: Duration = Duration::from_secs(10);
 pub const OPEN_AGE_MAX: Duration = Duration::from_secs(3600);
-/// The longest that pruning waits for readers after a catch-up has held them.
+/// The longest that pruning spares readers after a catch-up has held them.
 pub const GRACE_MAX: Duration = Duration::from_secs(60);
 /// How many (position, time) pairs tell the log's age. They fit one page, and keep a message up to a tenth too long.
 pub const AGE_STAMPS: usize = 250;

@@ -114,10 +114,23 @@ impl Limits {
         self.attendance_gap(other).map(|gap| gap + ATTENDANCE_ROUND_TRIP)
     }
 
+    pub fn eased_by(self, Leeway { bytes, seconds }: Leeway) -> Limits {
+        let (keep_bytes, keep_seconds) =
+            (self.keep_bytes.saturating_add(bytes), self.keep_seconds.saturating_add(seconds));
+        Limits { keep_bytes, keep_seconds, ..self }
+    }
+
     /// How far named readers let this end prune.
     pub fn released(self, confirmed: u64) -> u64 {
         if self.drop_unconfirmed { u64::MAX } else { confirmed }
     }
+}
+
+/// What the receiver keeps beyond its limits, for readers that a catch-up has held.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Leeway {
+    pub bytes: u64,
+    pub seconds: u32,
 }
 
 /// Leave to prune. There is none until this incarnation has found that the two logs agree: until then this folder
@@ -127,6 +140,8 @@ pub struct Consent {
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub receivers_limits: Limits,
+    /// The sender has none, since the limits that it is told include that.
+    pub leeway: Leeway,
     /// The receiver has yet to get saved messages from this end, which therefore keeps all that the receiver would.
     pub is_receiver_short: bool,
     /// What is due beyond this has to wait.

@@ -20,7 +20,7 @@ use crate::checkpoint::Checkpoint;
 use crate::job::{Inventory, Replacement, Yield};
 use crate::limits::{PEER_PATIENCE, REWRITE_REST};
 use crate::recovery::base::Base;
-use crate::retention::{Consent, Limits, Refusals, Retention};
+use crate::retention::{Consent, Leeway, Limits, Refusals, Retention};
 use crate::wire::Backfill;
 
 pub struct InGroup {
@@ -254,8 +254,8 @@ impl Backfiller {
 
     /// A follower prunes only what a leader has let go, and only as far as its own limits say.
     pub(super) fn followers_consent(&self) -> Option<Consent> {
-        let (receivers_limits, through) = (Limits::default(), self.watermark());
-        let consent = Consent { confirmed: u64::MAX, receivers_limits, is_receiver_short: false, through };
+        let (receivers_limits, leeway, through) = (Limits::default(), Leeway::default(), self.watermark());
+        let consent = Consent { confirmed: u64::MAX, receivers_limits, leeway, is_receiver_short: false, through };
         self.is_following().then_some(consent)
     }
 

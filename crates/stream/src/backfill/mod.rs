@@ -37,7 +37,7 @@ use crate::inbox::Broken;
 use crate::job::{Chore, Commit, Inventory, Kinship, Task, Tend, Yield};
 use crate::limits::AWAKE_GAP_MAX;
 use crate::outbox::Outbox;
-use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
+use crate::retention::{Age, Consent, Leeway, Limits, Overreach, Refusals, Retention};
 use crate::wire::{Backfill, Holdings, Holes, Inquiry, Kind, Loss, Session};
 use crate::{Job, Mark, Report, Role, Stop};
 
@@ -47,6 +47,7 @@ pub struct Backfiller {
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub receivers_limits: Limits,
+    pub leeway: Leeway,
     /// At the sender: the receiver's last status showed it without some saved message.
     pub is_receiver_short: bool,
     /// Pruning goes no further for now.
@@ -144,6 +145,7 @@ impl Backfiller {
             retention,
             confirmed: 0,
             receivers_limits: Limits::default(),
+            leeway: Leeway::default(),
             is_receiver_short: false,
             cleared_through: 0,
             may_prune: false,
@@ -723,14 +725,14 @@ impl Backfiller {
     }
 
     fn consent(&self) -> Option<Consent> {
-        let Backfiller { confirmed, receivers_limits, cleared_through: through, .. } = *self;
+        let Backfiller { confirmed, receivers_limits, leeway, cleared_through: through, .. } = *self;
         // Followers of 0.6.0 spare no single files and go by the low watermark, so a leader must not raise that.
         let waits_for_disk = self.role == Role::Sender
             && self.group.is_some()
             && self.exchange_with_lack().is_some_and(|exchange| !exchange.deferred.is_empty());
         let is_receiver_short = self.is_receiver_short || waits_for_disk;
         self.may_prune
-            .then_some(Consent { confirmed, receivers_limits, is_receiver_short, through })
+            .then_some(Consent { confirmed, receivers_limits, leeway, is_receiver_short, through })
             .or(self.followers_consent())
     }
 

@@ -18,6 +18,7 @@ use super::vintages::Vintages;
 use super::{Head, Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Replacement, Tend, Yield};
+use crate::limits::{REMOVED_BYTES_PER_TENDING, REMOVED_FILES_PER_TENDING};
 use crate::recovery::base::Base;
 use crate::retention::{Age, Limits, Retention, Watermarks};
 use crate::wire::Backfill;
@@ -31,6 +32,8 @@ pub struct Chores {
     ages: Ages,
     offcuts: Offcuts,
     prunable_through: u64,
+    /// The log's files and bytes after the last tending.
+    tended_size: (usize, u64),
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
     filled: Option<Mark>,
@@ -63,6 +66,7 @@ impl Chores {
         let unread_at_start = log.held().gaps_in(Span::new(memory.watermarks().of(role) + 1, log.unread_through()));
         Chores {
             unread_at_start,
+            tended_size: (log.files(), log.bytes()),
             role,
             offcuts: Offcuts::open(&log),
             parity: ParityKeeper::new(&log, settings.parity, limits.keep_bytes()),
@@ -236,6 +240,7 @@ impl Chores {
             reserve.spend_on(|| self.memory.keep_scan_place(self.scrubber.place)),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
+        self.tended_size = (self.log.files(), self.log.bytes());
         let has_pass_ended = self.scrubber.take_has_pass_ended() | store.0.ordered_scans.take_has_ended();
         self.memory.scan_age.advance(tend.now, has_pass_ended);
         let age_kept = reserve.spend_on(|| self.memory.scan_age.keep());
@@ -256,7 +261,8 @@ impl Chores {
         let Some(consent) = tend.consent else { return Ok(()) };
         self.log.drop_replaced(needless)?;
         let let_go = |limits: Limits, is_full| {
-            self.expired(limits, tend.saved_position, is_full).min(limits.released(consent.confirmed))
+            let expired = self.expired(limits.eased_by(consent.leeway), tend.saved_position, is_full);
+            expired.min(limits.released(consent.confirmed))
         };
         let (own, receivers) =
             (let_go(self.limits, is_full), let_go(consent.receivers_limits, is_full && self.role == Role::Receiver));
@@ -279,7 +285,8 @@ impl Chores {
         let keep_age = self.limits.keep_age().filter(|_| self.role == Role::Sender);
         let aged_through = keep_age.map(|age| self.ages.older_than(age));
         let mut checksums = store.pruned_checksums().begin_pruning(is_full, aged_through);
-        while let Some(last) = self.log.oldest_but(&owed).filter(|&last| last <= due) {
+        let (mut passed, mut files) = (Watermarks::default(), 0);
+        for last in self.log.oldest_files_but(&owed, self.pruning_share()).into_iter().take_while(|&last| last <= due) {
             if last > consent.through {
                 self.prunable_through = due;
                 break;
@@ -289,15 +296,26 @@ impl Chores {
                 break;
             }
             // The sender prunes for the receiver too, where that would do the same.
-            let receiver = if last <= receivers { last } else { 0 };
-            // The low watermarks go first, or a crash would make this look like a hole.
-            self.memory.keep_pruning(Watermarks { sender: last, receiver }, self.memory.confirmations())?;
-            self.log.drop_oldest_but(&owed)?;
+            passed.raise(Watermarks { sender: last, receiver: if last <= receivers { last } else { 0 } });
+            files += 1;
         }
+        if files > 0 {
+            // The low watermarks go first, or a crash would make this look like a hole.
+            self.memory.keep_pruning(passed, self.memory.confirmations())?;
+        }
+        (0..files).try_for_each(|_| self.log.drop_oldest_but(&owed, passed.sender))?;
         // A file that is away may reach beyond the low watermark.
         let pruned = self.watermark();
         let is_lacked = pruned < needless && self.log.held().around(pruned + 1).is_none();
         if is_lacked { Ok(()) } else { self.log.drop_orphans(pruned) }
+    }
+
+    /// The files and the bytes that one tending may remove. Those that have come since the last are on top, so that
+    /// pruning gains on a log at any rate.
+    fn pruning_share(&self) -> (usize, u64) {
+        let (files, bytes) = self.tended_size;
+        let (new_files, new_bytes) = (self.log.files().saturating_sub(files), self.log.bytes().saturating_sub(bytes));
+        (REMOVED_FILES_PER_TENDING + new_files, REMOVED_BYTES_PER_TENDING + new_bytes)
     }
 
     /// Only a sealed segment is pruned or has parity, and a slow stream takes months to fill one.

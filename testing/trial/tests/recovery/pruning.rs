@@ -1317,3 +1317,38 @@ fn demand_a_backfill_within_the_sizing(world: &mut World, end: usize, disk: SimD
     world.run_until("two copies", |world| world.is_healthy())?;
     save_more_than_the_limit(world)
 }
+
+/// A member's snapshots wait for the same worker.
+#[test]
+fn a_long_backlog_is_pruned_in_many_short_chores() -> Outcome {
+    let readers = vec!["reader".into()];
+    let mut world = World::new(1, Settings { readers, keep_bytes: Some(0), ..without_parity() }, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["filler"]);
+    (0..3).try_for_each(|_| save_more_than_the_limit(&mut world))?;
+    let files = |world: &World| [&world.sites[0].host.disk, &world.receiver.disk].map(|disk| segments(disk).len());
+    let (mut before, end) = (files(&world), sender_report(&mut world).saved_through);
+    assert!(before.iter().all(|&files| files > 400), "{before:?}");
+    receiver(&mut world).confirm_by_order("reader", end).unwrap();
+    world.run_until("the pruning", |world| {
+        let after = files(world);
+        assert!((0..2).all(|end| before[end] <= after[end] + 130), "from {before:?} to {after:?}");
+        before = after;
+        after.iter().all(|&files| files < 3)
+    })
+}
+
+#[test]
+fn a_held_reader_that_stalls_takes_neither_disk_beyond_its_sizing() -> Outcome {
+    let world = &mut world_at_its_limit()?;
+    let Settings { keep_bytes, window_bytes, segment_bytes, .. } = world.settings;
+    restart_receiver_on(world, SimDisk::default());
+    let mut stalled = world.receiver.process.as_ref().unwrap().store.reader(120, false);
+    world.run_until("a message", |world| !stalled.read(&receiver(world).horizon(), 1).unwrap().is_empty())?;
+    let began = world.now;
+    save_more_than_the_limit(world)?;
+    assert!(world.now - began < Duration::from_secs(50), "the reader is no longer spared");
+    let sizing = keep_bytes.unwrap() + window_bytes + 4 * segment_bytes;
+    let sizes = Vec::from_iter(world.reports().into_iter().flatten().map(|report| report.log_bytes));
+    assert!(sizes.iter().all(|&bytes| bytes <= sizing), "{sizes:?}");
+    Ok(())
+}
