@@ -513,8 +513,8 @@ impl Call {
                 self.search_gap = None;
                 if let Ok(_turn) = self.lookups.clone().try_acquire_owned() {
                     read_log(&self.driver, || locator.look_up(&self.store))?;
-                    self.locator_room = self.allowance.hold(locator.bytes())?;
                 }
+                self.locator_room = self.allowance.hold(locator.bytes())?;
             }
             let counts = self.unplaced.take().expect("the loop has checked that");
             match self.add_positions(counts)? {

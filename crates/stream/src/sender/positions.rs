@@ -3,19 +3,18 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use scree_log::{Cursor, Span};
+use scree_log::Span;
 
 use super::Sender;
+use super::searches::{Direction, Search, Searches};
 use crate::batch::Batch;
-use crate::limits::LOOKUP_BYTES;
 use crate::producers::RequestEnd;
-use crate::store::invalid;
 use crate::{Count, ProducerId, Store};
 
 /// Runs that are remembered, in 5 to 25 MB. Older ones are looked up in the log.
 const RECENT_RUNS_MAX: usize = 1 << 17;
 /// In one answer. A lookup ends with the batch in which it has found so many.
-const ANSWER_RUNS_MAX: usize = 256;
+pub(super) const ANSWER_RUNS_MAX: usize = 256;
 
 /// Consecutive messages of one producer, at consecutive positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,21 +29,8 @@ pub struct Locator {
     producer: ProducerId,
     /// The first whose position the call has not been given.
     next_seq: u64,
-    saved: Count,
-    /// What the last lookup has found.
-    found: VecDeque<Placement>,
+    /// Once it has needed the log.
     search: Option<Search>,
-    is_at_hole: bool,
-    /// The log may be searched, since it has all that is saved.
-    is_stored: bool,
-}
-
-/// The log can be read only forwards from the start of a segment, and has no index of producers.
-enum Search {
-    /// The messages before `seq` are at `position` or before, and the next is one of them.
-    Back { seq: u64, position: u64 },
-    /// The next is at the cursor or later.
-    Forward(Box<Cursor>),
 }
 
 /// The runs that were saved last.
@@ -53,25 +39,29 @@ pub struct Recent {
     runs: BTreeMap<ProducerId, VecDeque<Placement>>,
     /// Whose they are, oldest first.
     order: VecDeque<ProducerId>,
+    /// For older ones. What they find is true for as long as this sender runs.
+    searches: Searches,
 }
 
 impl Sender {
     /// The next positions that take no disk, up to message `last_seq`. `saved` is from an answer that covers it.
     pub fn locate(&self, locator: &mut Locator, saved: Count, last_seq: u64) -> Vec<Placement> {
-        locator.saved = saved;
-        locator.is_stored = self.tenure.as_ref().is_none_or(|tenure| tenure.stored >= saved.position);
-        let recent = self.backlog.recent.runs.get(&locator.producer);
-        let mut placements = Vec::new();
+        let is_stored = self.tenure.as_ref().is_none_or(|tenure| tenure.stored >= saved.position);
+        let (producer, Recent { runs, searches, .. }) = (locator.producer, &self.backlog.recent);
+        let (recent, mut placements) = (runs.get(&producer), Vec::new());
         while locator.next_seq <= last_seq && placements.len() < ANSWER_RUNS_MAX {
             let next = locator.next_seq;
-            let known = [Some(&locator.found), recent].into_iter().flatten().find_map(|runs| run_with(runs, next));
-            let known =
-                known.or_else(|| request_with(self.backlog.saved()?.counts.request_ends(locator.producer), next));
-            let Some(run) = known.or_else(|| self.give_up_search(locator)) else {
+            let is_final = |position| self.backfiller.absences().is_final(position);
+            let known = recent
+                .and_then(|runs| run_with(runs, next))
+                .or_else(|| request_with(self.backlog.saved()?.counts.request_ends(producer), next))
+                .or_else(|| locator.search.as_ref()?.outcome(next, is_final));
+            let Some(run) = known else {
                 let oldest =
                     recent.and_then(VecDeque::front).and_then(|it| Some((it.seqs.first, it.first_position? - 1)));
                 let (seq, position) = oldest.unwrap_or((u64::MAX, 0)).min((saved.seq + 1, saved.position));
-                locator.search.get_or_insert(Search::Back { seq, position });
+                let search = locator.search.get_or_insert_with(|| searches.join(producer));
+                search.want(next, Direction::Back { seq, position }, is_stored.then_some(saved.position));
                 break;
             };
             let seqs = Span::new(next, last_seq.min(run.seqs.last));
@@ -79,88 +69,29 @@ impl Sender {
             placements.push(Placement { seqs, first_position });
             locator.next_seq = seqs.last + 1;
         }
-        if run_with(&locator.found, locator.next_seq).is_none() {
-            locator.found = VecDeque::new();
-        }
+        locator.search.iter().for_each(|search| search.release_before(locator.next_seq));
         placements
-    }
-
-    /// If it has come to positions that no backfill will bring, gives the messages that it leaves unknown.
-    fn give_up_search(&self, locator: &mut Locator) -> Option<Placement> {
-        let Some(Search::Back { seq, position }) = locator.search else { return None };
-        (locator.is_at_hole && self.backfiller.absences().is_final(position)).then(|| {
-            let unknown = Placement { seqs: Span::new(locator.next_seq, seq - 1), first_position: None };
-            (locator.search, locator.found, locator.is_at_hole) = (None, [unknown].into(), false);
-            unknown
-        })
     }
 }
 
 impl Locator {
     pub fn new(producer: &str, first_seq: u64) -> Locator {
-        Locator {
-            producer: ProducerId::of(producer),
-            next_seq: first_seq.max(1),
-            saved: Count::default(),
-            found: VecDeque::new(),
-            search: None,
-            is_at_hole: false,
-            is_stored: false,
-        }
+        Locator { producer: ProducerId::of(producer), next_seq: first_seq.max(1), search: None }
     }
 
     pub fn has_passed(&self, seq: u64) -> bool {
         self.next_seq > seq
     }
 
-    /// What it holds in memory.
+    /// What it holds in memory. Another's lookup may add to that.
     pub fn bytes(&self) -> usize {
-        self.found.capacity() * size_of::<Placement>()
+        self.search.as_ref().map_or(0, Search::bytes)
     }
 
-    /// Blocks while it reads about [`LOOKUP_BYTES`] of the sender's log.
+    /// Blocks while it reads about [`LOOKUP_BYTES`](crate::limits::LOOKUP_BYTES) of the sender's log, for all locators that
+    /// need those.
     pub fn look_up(&mut self, store: &Store) -> io::Result<()> {
-        let mut bytes = 0;
-        self.is_at_hole = false;
-        while self.is_stored && !self.is_at_hole && bytes < LOOKUP_BYTES && self.found.len() < ANSWER_RUNS_MAX {
-            match &mut self.search {
-                &mut Some(Search::Back { seq, position }) => self.search_segment(store, seq, position, &mut bytes)?,
-                Some(Search::Forward(cursor)) if cursor.position() <= self.saved.position => {
-                    match next_runs(cursor, self.producer, &mut bytes)? {
-                        Some(runs) => self.found.extend(runs.iter().filter(|run| run.seqs.last >= self.next_seq)),
-                        None => self.search = None,
-                    }
-                }
-                _ => break,
-            }
-        }
-        if let Some(Search::Forward(cursor)) = &mut self.search {
-            cursor.rest();
-        }
-        Ok(())
-    }
-
-    fn search_segment(&mut self, store: &Store, mut seq: u64, last: u64, bytes: &mut usize) -> io::Result<()> {
-        let (log, held) = (store.log(), store.log().held());
-        let Some((span, segment)) = held.around(last).zip(log.segment_around(last)) else {
-            store.note_awaited_back(last, self.saved.position);
-            self.is_at_hole = true;
-            return Ok(());
-        };
-        let first = span.first.max(segment.first);
-        let mut cursor = Box::new(Cursor::new(log, first));
-        while cursor.position() <= last {
-            // Damage that turns up is a hole the next time.
-            let Some(runs) = next_runs(&mut cursor, self.producer, bytes)? else { return Ok(()) };
-            if let Some(index) = runs.iter().position(|run| run.seqs.contains(self.next_seq)) {
-                self.found.extend(&runs[index..]);
-                self.search = Some(Search::Forward(cursor));
-                return Ok(());
-            }
-            seq = runs.first().map_or(seq, |run| seq.min(run.seqs.first));
-        }
-        self.search = Some(Search::Back { seq, position: first - 1 });
-        Ok(())
+        self.search.as_mut().map_or(Ok(()), |search| search.advance(store))
     }
 }
 
@@ -187,7 +118,7 @@ impl Recent {
     }
 }
 
-fn run_with(runs: &VecDeque<Placement>, seq: u64) -> Option<Placement> {
+pub(super) fn run_with(runs: &VecDeque<Placement>, seq: u64) -> Option<Placement> {
     runs.get(runs.partition_point(|run| run.seqs.last < seq)).filter(|run| run.seqs.contains(seq)).copied()
 }
 
@@ -197,17 +128,9 @@ fn request_with(ends: &[RequestEnd], seq: u64) -> Option<Placement> {
     Some(Placement { seqs, first_position: end.position.checked_sub(seqs.last - seqs.first) })
 }
 
-fn runs_of(batch: &Batch) -> impl Iterator<Item = (ProducerId, Placement)> {
+pub(super) fn runs_of(batch: &Batch) -> impl Iterator<Item = (ProducerId, Placement)> {
     batch.counts.iter().scan(batch.before.position, |before, &(producer, Count { seq, position, .. })| {
         let first = std::mem::replace(before, position) + 1;
         Some((producer, Placement { seqs: Span::new(seq - (position - first), seq), first_position: Some(first) }))
     })
-}
-
-/// The producer's, in the batch at the cursor. `None` at a hole.
-fn next_runs(cursor: &mut Cursor, producer: ProducerId, bytes: &mut usize) -> io::Result<Option<Vec<Placement>>> {
-    let Some(record) = cursor.read()? else { return Ok(None) };
-    *bytes += record.body.len();
-    let batch = Batch::parse(record.body).map_err(invalid)?;
-    Ok(Some(runs_of(&batch).filter(|&(of, _)| of == producer).map(|(_, run)| run).collect()))
 }

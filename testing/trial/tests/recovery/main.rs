@@ -19,6 +19,7 @@ mod mishaps;
 mod mixtures;
 mod overrules;
 mod parity;
+mod positions;
 mod pruning;
 mod readers;
 mod repeats;
