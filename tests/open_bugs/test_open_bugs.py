@@ -15,8 +15,6 @@ SHOWN, GONE = 1, 0
 PLAY_S_MAX = 240
 # Some bugs are races, or rates near their bound. So one is gone only if so many plays in a row miss it.
 PLAYS = 4
-# These take up to 18 GB of memory and of disk each, and their verdicts depend on the machine's speed.
-HEAVY = "limits/"
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
@@ -24,8 +22,6 @@ HEAVY = "limits/"
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts need root")
 @pytest.mark.parametrize("script", SCRIPTS)
 def test_open_bug(script):
-    if script.startswith(HEAVY) and "HEAVY_BUGS" not in os.environ:
-        pytest.xfail("not played without HEAVY_BUGS=1")
     for _ in range(PLAYS):
         code, last_line = play(script)
         if code not in (SHOWN, GONE):

@@ -10,6 +10,9 @@ use crate::reader_client::ReaderClient;
 use crate::silence;
 use crate::v1::{LocateRequest, LocateResponse, locate_request};
 
+/// A search by time goes on where it was when it is asked again, but on a slow disk even that start may outlast the wait.
+const SEARCH_DOUBLINGS_MAX: u32 = 3;
+
 /// For [`Reader::starting`](crate::Reader::starting). Whatever is sent after that call arrives, or the reader fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
@@ -39,12 +42,13 @@ pub(crate) struct Locator {
     /// It has the last stamp.
     request: LocateRequest,
     began_at: Instant,
+    doublings: u32,
 }
 
 impl Locator {
     /// The request may have an age already.
     pub fn new(client: ReaderClient, request: LocateRequest) -> Locator {
-        Locator { client, request, began_at: Instant::now() }
+        Locator { client, request, began_at: Instant::now(), doublings: 0 }
     }
 
     /// Whether pruning can have moved the start. A receiver that gives no stamp would move it without a bound.
@@ -64,8 +68,16 @@ impl Locator {
 
     async fn call(&mut self, wants_only_stamp: bool) -> Result<LocateResponse, Status> {
         let age_us = self.request.age_us.saturating_add(self.began_at.elapsed().as_micros() as u64);
+        let is_search = !wants_only_stamp && self.request.start() == locate_request::Start::Time;
         let request = LocateRequest { wants_only_stamp, age_us, ..self.request.clone() };
-        let answer = within(silence::WAIT_MIN, self.client.locate(request)).await?;
+        let (wait, asked_at) = (silence::WAIT_MIN * (1 << if is_search { self.doublings } else { 0 }), Instant::now());
+        let answer = match within(wait, self.client.locate(request)).await {
+            Err(_) if is_search && asked_at.elapsed() >= wait => {
+                self.doublings = SEARCH_DOUBLINGS_MAX.min(self.doublings + 1);
+                return Err(Status::unavailable("it has yet to find that time in its log"));
+            }
+            answer => answer?,
+        };
         self.request.stamp = answer.stamp.clone();
         Ok(answer)
     }

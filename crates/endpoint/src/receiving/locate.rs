@@ -11,6 +11,7 @@ use tokio::sync::watch;
 
 use super::ends::{Past, Stamp};
 use super::readers::{Call, Service, recall};
+use super::time_searches::Passed;
 use crate::access::{Right, Rights};
 use crate::call_error::{CallError, Cause};
 use crate::leadership::stepped_down;
@@ -203,10 +204,23 @@ async fn search(
     if kept.first_kept() > kept.through {
         return Ok(None);
     }
+    let mut passed = call.service.time_searches.resume(unix_us, allow_behind).await;
     let service = call.service.clone();
     let earlier = call.off_thread(move || service.timeline().map(|it| it.before(unix_us))).await?;
     let mut unread = earlier.map_err(ReadError::Disk)?.gaps_in(Span::new(kept.first_kept(), kept.through));
     let (mut reader, mut loss) = (call.service.store.reader(1, allow_behind), None);
+    if let Some(last) = passed.last {
+        let (horizon, outcome);
+        horizon = kept.clone();
+        (outcome, reader) = call.off_thread(move || (reader.check(&horizon, last), reader)).await?;
+        if !outcome.is_ok_and(|is_same_history| is_same_history) {
+            *passed = Passed::default();
+        }
+        unread = unread.without(&passed.positions);
+        if unread.at_or_after(0).is_some_and(|span| span.first < reader.position()) {
+            reader = call.service.store.reader(1, allow_behind);
+        }
+    }
     while let Some(Span { first, .. }) = unread.at_or_after(0) {
         let (horizon, outcome);
         horizon = horizons.borrow_and_update().clone();
@@ -222,7 +236,10 @@ async fn search(
                     Some(span) => return Err(ReadError::Lost { span }.into()),
                     None => return Ok(Some((found.position, found.accepted_unix_us.or(Some(0))))),
                 },
-                None => reader.position() - 1,
+                None => {
+                    passed.note_read(&messages);
+                    reader.position() - 1
+                }
             },
             Err(ReadError::Pruned { first_kept, .. }) => first_kept - 1,
             Err(ReadError::Lost { span }) => loss.insert(span).last,

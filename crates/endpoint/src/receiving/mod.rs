@@ -8,6 +8,7 @@ pub mod liveness;
 pub mod locate;
 pub mod read;
 pub mod readers;
+mod time_searches;
 mod timeline;
 mod uptime;
 

@@ -13,6 +13,7 @@ use super::Receiving;
 use super::history::History;
 use super::leases::{Leases, fenced};
 use super::liveness::{Heartbeat, POLL_JITTER_MAX};
+use super::time_searches::TimeSearches;
 use super::timeline::Timeline;
 use crate::access::{Right, Rights};
 use crate::call_error::{CallError, Cause};
@@ -35,6 +36,7 @@ pub struct Service {
     /// Each stream has its own, since its disk may hang.
     log_reads: Arc<Semaphore>,
     timeline: Arc<Mutex<Option<Arc<Timeline>>>>,
+    pub(super) time_searches: Arc<TimeSearches>,
     /// Where the timeline is kept.
     lasting_disk: Arc<dyn Disk>,
 }
@@ -56,6 +58,7 @@ impl Service {
             store,
             log_reads: Semaphore::new(LOG_READS_MAX).into(),
             timeline: Arc::default(),
+            time_searches: Arc::default(),
             lasting_disk,
         }
     }

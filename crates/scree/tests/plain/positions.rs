@@ -1,12 +1,14 @@
 //! Where each message was saved, and where the stream begins and ends.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
-use scree_api::v1::{Message, ReadRequest, SubmitRequest};
-use scree_api::{Draft, Producer, Reader, describe};
+use scree_api::v1::{LocateRequest, Message, ReadRequest, SubmitRequest};
+use scree_api::{Draft, Producer, Reader, Start, describe, locate};
 
 use crate::clients::{channel, request, submit};
 use crate::mesh::{Mesh, lines, wait_until};
+use crate::status::segments;
 
 pub async fn read_all(mesh: &Mesh) -> Vec<Message> {
     let request = ReadRequest { from_position: 1, stop_at_end: true, ..ReadRequest::default() };
@@ -85,4 +87,21 @@ async fn what_is_pruned_has_no_position_and_lies_before_the_first_that_is_kept()
     let kept = describe(channel(&mesh, "receiver").await).await.unwrap();
     assert_eq!(kept.end_position, 1000);
     mesh.fail(&format!("read --from {}", kept.first_position - 1), "", "no longer kept");
+}
+
+/// It could not pass the first file again, since no sender is there to bring that back.
+#[tokio::test]
+async fn a_search_by_time_that_is_asked_again_does_not_read_again_what_it_has_passed() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.parity) = (64 << 10, false));
+    mesh.start_all();
+    (0..10).for_each(|_| drop(mesh.succeed("send", &format!("{}\n", "x".repeat(1000)).repeat(200))));
+    tokio::time::sleep(Duration::from_millis(20)).await;
+    let start = LocateRequest { allow_behind: true, ..Start::Time(SystemTime::now()).into() };
+    mesh.succeed("send", "open 17\n");
+    mesh.kill("sender");
+    let channel = channel(&mesh, "receiver").await;
+    assert_eq!(locate(channel.clone(), start.clone()).await.unwrap().from_position, 2001);
+    fs::remove_file(&segments(&mesh, "receiver")[0]).unwrap();
+    assert_eq!(locate(channel, start).await.unwrap().from_position, 2001);
 }
