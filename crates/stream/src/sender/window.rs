@@ -5,7 +5,9 @@
 
 use std::array::from_fn;
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
+use scree_base::Instant;
 use scree_log::Span;
 
 use crate::ProducerId;
@@ -16,6 +18,9 @@ pub type Amount = [u64; 2];
 
 /// No more than this part of the window is kept for others.
 const KEPT_SHARE: u64 = 4;
+/// But all that a longer request needs is kept once its turn has come, while it was offered, and messages were saved, within
+/// so long. Kafka's clients rest for up to a second.
+const LONG_PATIENCE: Duration = Duration::from_secs(3);
 /// A longer line takes only one request of each producer, so that no backlog can hold up the others for long.
 const LINE_WINDOWS_MAX: u64 = 2;
 
@@ -31,6 +36,17 @@ pub struct Window {
     is_moving: bool,
     /// Since the absent were last dropped.
     admitted: Amount,
+    long: Option<LongRequest>,
+}
+
+/// One whose turn has come, and for which the share that is kept has not been enough.
+struct LongRequest {
+    producer: ProducerId,
+    amount: Amount,
+    offered_at: Instant,
+    /// When it was last seen that room had come free, and whether any has since.
+    moved_at: Option<Instant>,
+    has_moved: bool,
 }
 
 /// Consecutive messages of one producer.
@@ -61,10 +77,16 @@ impl Window {
     }
 
     /// It must begin with its producer's next message.
-    pub fn admits(&mut self, unsaved: Amount, offer: Offer) -> bool {
-        let room = less(self.size, unsaved);
-        if !self.places.is_empty() && (0..2).all(|unit| room[unit] > self.size[unit] / 2) {
-            *self = Window::new(self.size);
+    pub fn admits(&mut self, now: Instant, unsaved: Amount, offer: Offer) -> bool {
+        let (free, for_long) = (less(self.size, unsaved), self.keep_for_long(now));
+        let own_long = self.long.take_if(|long| long.producer == offer.producer);
+        if own_long.is_some() && fits(offer.amount, free) {
+            self.note_admitted(offer);
+            return true;
+        }
+        let (room, is_sparse) = (less(free, for_long), (0..2).all(|unit| free[unit] > self.size[unit] / 2));
+        if !self.places.is_empty() && is_sparse && for_long == [0; 2] {
+            *self = Window { long: self.long.take(), ..Window::new(self.size) };
         }
         self.call_front(room);
         let is_called = self.places.get(&offer.producer).is_some_and(|place| place.called_through >= offer.seqs.first);
@@ -77,6 +99,13 @@ impl Window {
             self.note_admitted(offer);
             return true;
         }
+        if self.long.is_none()
+            && (is_called || is_sparse || own_long.is_some())
+            && self.capped(offer.amount) != offer.amount
+        {
+            let (Offer { producer, amount, .. }, moved_at) = (offer, own_long.and_then(|long| long.moved_at));
+            self.long = Some(LongRequest { producer, amount, offered_at: now, moved_at, has_moved: false });
+        }
         if self.places.len() < LINE_PRODUCERS_MAX {
             let taken_through = offer.seqs.first - 1;
             self.places.entry(offer.producer).or_insert(Place {
@@ -85,7 +114,12 @@ impl Window {
                 ..Place::default()
             });
         }
-        self.places.entry(offer.producer).and_modify(|place| place.is_present = true);
+        let share = self.capped(offer.amount);
+        if let Some(place) = self.places.get_mut(&offer.producer) {
+            // One that has been absent has kept its turn, and lost its room.
+            let lacked = if is_called { less(share, place.kept) } else { [0; 2] };
+            (place.is_present, place.kept, self.kept) = (true, plus(place.kept, lacked), plus(self.kept, lacked));
+        }
         self.note_refused(offer);
         false
     }
@@ -107,6 +141,17 @@ impl Window {
 
     pub fn note_saved(&mut self) {
         self.is_moving = !self.places.is_empty();
+        self.long.iter_mut().for_each(|long| long.has_moved = true);
+    }
+
+    fn keep_for_long(&mut self, now: Instant) -> Amount {
+        let is_recent = |then: Instant| now <= then + LONG_PATIENCE;
+        self.long.take_if(|long| !is_recent(long.offered_at));
+        let Some(long) = &mut self.long else { return [0; 2] };
+        if std::mem::take(&mut long.has_moved) {
+            long.moved_at = Some(now);
+        }
+        if long.moved_at.is_some_and(is_recent) { long.amount } else { [0; 2] }
     }
 
     fn call_front(&mut self, room: Amount) {
@@ -186,7 +231,7 @@ mod tests {
             let producer = usize::from(request == long);
             unsaved -= saved;
             window.note_saved();
-            let is_taken = window.admits([unsaved; 2], offer(producer, taken[producer], request));
+            let is_taken = window.admits(Instant::START, [unsaved; 2], offer(producer, taken[producer], request));
             unsaved += if is_taken { request } else { 0 };
             taken[producer] += if is_taken { request } else { 0 };
             assert!(unsaved <= 1000);
@@ -204,6 +249,25 @@ mod tests {
     fn short_requests_that_keep_it_full_do_not_starve_a_long_one() {
         for size in [[1000, u64::MAX], [u64::MAX, 1000]] {
             assert!(long_requests_taken(200, size) >= 20);
+            assert!([260, 400, 700, 1000].into_iter().all(|long| long_requests_taken(long, size) >= 3));
+        }
+    }
+
+    #[test]
+    fn a_long_request_holds_up_others_only_while_it_is_offered_and_messages_are_saved() {
+        for (is_offered, is_saved) in [(true, true), (true, false), (false, true)] {
+            let mut window = Window::new([1000; 2]);
+            let is_short_taken = |second: u64| {
+                let now = Instant::START + Duration::from_secs(second);
+                if second == 0 || is_offered {
+                    assert!(!window.admits(now, [400; 2], offer(0, 0, 1000)));
+                }
+                if second == 0 || is_saved {
+                    window.note_saved();
+                }
+                window.admits(now, [400; 2], offer(1, 0, 1))
+            };
+            assert_eq!((0..10).position(is_short_taken), (!is_offered || !is_saved).then_some(4));
         }
     }
 
@@ -212,7 +276,7 @@ mod tests {
         let mut window = Window::new([1000; 2]);
         let admits = |(unsaved, request)| {
             window.note_saved();
-            window.admits([unsaved; 2], offer(unsaved as usize, 0, request))
+            window.admits(Instant::START, [unsaved; 2], offer(unsaved as usize, 0, request))
         };
         let offers = [(600, 1000), (750, 1), (751, 1), (499, 1), (999, 1)];
         assert_eq!(offers.map(admits), [false, true, false, true, true]);
@@ -223,13 +287,16 @@ mod tests {
     fn waits(rates: &[u64], leavers: usize, steps: u64) -> [u64; 2] {
         let (mut window, mut unsaved, mut rng) = (Window::new([7000; 2]), 7000, ChaCha20Rng::seed_from_u64(1));
         let (mut taken, mut waits) = (vec![0; rates.len()], Vec::new());
-        (0..leavers).for_each(|leaver| _ = window.admits([unsaved; 2], offer(rates.len() + leaver, 0, 100)));
+        (0..leavers)
+            .for_each(|leaver| _ = window.admits(Instant::START, [unsaved; 2], offer(rates.len() + leaver, 0, 100)));
         for step in 1..=steps {
             unsaved -= rates.iter().sum::<u64>() / 2;
             window.note_saved();
             for producer in (0..rates.len()).map(|_| rng.random_range(0..rates.len())) {
                 let mut requests = (taken[producer]..(step * rates[producer]).saturating_sub(3)).step_by(4);
-                while requests.next().is_some() && window.admits([unsaved; 2], offer(producer, taken[producer], 4)) {
+                while requests.next().is_some()
+                    && window.admits(Instant::START, [unsaved; 2], offer(producer, taken[producer], 4))
+                {
                     waits.extend((step > steps - 10).then(|| step - taken[producer] / rates[producer]));
                     (unsaved, taken[producer]) = (unsaved + 4, taken[producer] + 4);
                 }
@@ -254,26 +321,42 @@ mod tests {
     #[test]
     fn a_producer_that_pauses_for_many_windows_keeps_its_turn() {
         let (mut window, mut unsaved, mut taken) = (Window::new([1000; 2]), 1000, 0);
-        assert!(!window.admits([unsaved; 2], offer(1, 0, 1)));
+        assert!(!window.admits(Instant::START, [unsaved; 2], offer(1, 0, 1)));
         for _ in 0..500 {
-            while window.admits([unsaved; 2], offer(0, taken, 10)) {
+            while window.admits(Instant::START, [unsaved; 2], offer(0, taken, 10)) {
                 (unsaved, taken) = (unsaved + 10, taken + 10);
             }
             (1..10).for_each(|request| window.note_refused(offer(0, taken + 10 * request, 10)));
             unsaved -= 10;
             window.note_saved();
         }
-        assert!(taken > 4000 && window.admits([unsaved; 2], offer(1, 0, 1)));
+        assert!(taken > 4000 && window.admits(Instant::START, [unsaved; 2], offer(1, 0, 1)));
+    }
+
+    #[test]
+    fn it_then_gets_room_for_its_request_again() {
+        let (mut window, mut unsaved, mut taken) = (Window::new([1000; 2]), 1000, 0);
+        assert!(!window.admits(Instant::START, [unsaved; 2], offer(1, 0, 200)));
+        let is_taken = |step: u64| {
+            while window.admits(Instant::START, [unsaved; 2], offer(0, taken, 10)) {
+                (unsaved, taken) = (unsaved + 10, taken + 10);
+            }
+            unsaved -= 10;
+            window.note_saved();
+            step >= 500 && window.admits(Instant::START, [unsaved; 2], offer(1, 0, 200))
+        };
+        assert!((0..600).any(is_taken));
     }
 
     #[test]
     fn a_backlog_of_any_length_holds_up_a_newcomer_for_two_windows() {
         let mut window = Window::new([1000; 2]);
-        window.admits([1000; 2], offer(0, 0, 10));
+        window.admits(Instant::START, [1000; 2], offer(0, 0, 10));
         (1..10_000).for_each(|request| window.note_refused(offer(0, 10 * request, 10)));
         let is_newcomers_turn = |request: u64| {
             window.note_saved();
-            window.admits([990; 2], offer(1, 0, 1)) || !window.admits([990; 2], offer(0, 10 * request, 10))
+            window.admits(Instant::START, [990; 2], offer(1, 0, 1))
+                || !window.admits(Instant::START, [990; 2], offer(0, 10 * request, 10))
         };
         assert_eq!((0..10_000).position(is_newcomers_turn), Some(201));
     }
