@@ -28,7 +28,7 @@ enum State {
     /// HTTP/2 has had nothing more in this turn, and will wake the call.
     Drained,
     Closed,
-    /// There was no room, and so the call ends.
+    /// There was no room, and so the call ends. Or it has ended.
     Refused(Box<Status>),
     Broken,
 }
@@ -56,6 +56,10 @@ impl Arrivals {
             self.keep(&frame, allowance);
             self.reader.take().into_iter().for_each(Waker::wake);
         }
+        // The call may take long to end, and nothing would pay for what waits in HTTP/2's queue.
+        while let State::Refused(_) = self.state
+            && let Poll::Ready(Some(Ok(_))) = self.body.poll_data(context)
+        {}
         if was_open != self.is_open() {
             self.reader.take().into_iter().for_each(Waker::wake);
             context.waker().wake_by_ref();
@@ -66,6 +70,13 @@ impl Arrivals {
             _ => {}
         }
         Some(())
+    }
+
+    /// No turn follows, so a reader in another task would wait for ever.
+    pub fn end_call(&mut self) {
+        (self.state, self.unread, self.kept) =
+            (State::Refused(Box::new(Status::cancelled("the call has ended"))), Bytes::new(), None);
+        self.reader.take().into_iter().for_each(Waker::wake);
     }
 
     /// While it is, [`Arrivals::end_turn`] hears if the client leaves.
@@ -109,6 +120,11 @@ impl Arrivals {
     pub fn watch_bytes(&mut self, context: &Context) -> usize {
         self.reader = Some(context.waker().clone());
         self.body.flow_control().used_capacity()
+    }
+
+    #[cfg(test)]
+    pub fn has_queue(&mut self) -> bool {
+        self.body.poll_data(&mut Context::from_waker(Waker::noop())).is_ready()
     }
 
     fn poll_frame(&mut self, context: &mut Context, is_own_task: bool) -> Poll<Option<Bytes>> {

@@ -58,6 +58,7 @@ impl Call {
         let is_light = head.uri.path() == WATCH || head.uri.path() == SUBMIT && seats.is_some();
         let flowing_bytes = if is_light { FLOWING_CALL_BYTES } else { CALL_BYTES };
         let requests = Requests::new(body, self.allowance.clone(), limit);
+        let _guard = requests.guard();
         head.extensions.insert(self.rights.clone());
         head.extensions.insert(self.allowance.clone());
         let body = if head.uri.path() == SUBMIT {

@@ -27,6 +27,12 @@ const ROOM_CHECK_GAP: Duration = Duration::from_millis(20);
 #[derive(Clone)]
 pub struct Requests(Arc<Mutex<Cutter>>);
 
+/// Ends the reading when it is dropped, in whichever task that goes on.
+pub(super) struct CallGuard(Requests);
+
+/// gRPC's buffer goes with it, which for a call of one request is long before the end.
+struct GrpcReader(Requests);
+
 pub struct Limit {
     pub bytes_max: usize,
     /// What a longer request earns.
@@ -57,7 +63,7 @@ struct RoomWait {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Reader {
-    /// It may run in any task, and keeps a buffer of the longest request for as long as the call lasts.
+    /// It may run in any task, and keeps a buffer of the longest request for as long as it reads.
     Grpc,
     /// It runs in the call's task, and is done with each request before it next waits.
     Own,
@@ -81,9 +87,12 @@ impl Requests {
 
     /// For gRPC's own decoder.
     pub(super) fn into_body(self) -> axum::body::Body {
-        axum::body::Body::from_stream(stream::poll_fn(move |context| {
-            self.lock().poll_next(context, Reader::Grpc).map(Result::transpose)
-        }))
+        let reader = GrpcReader(self);
+        axum::body::Body::from_stream(stream::poll_fn(move |context| reader.poll_next(context)))
+    }
+
+    pub(super) fn guard(&self) -> CallGuard {
+        CallGuard(self.clone())
     }
 
     /// Only for the call's own task. It is to be done with the request before it next waits.
@@ -112,6 +121,24 @@ impl Requests {
 
     fn lock(&self) -> MutexGuard<'_, Cutter> {
         self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        self.0.lock().arrivals.end_call();
+    }
+}
+
+impl GrpcReader {
+    fn poll_next(&self, context: &mut Context) -> Poll<Option<Result<Bytes, Status>>> {
+        self.0.lock().poll_next(context, Reader::Grpc).map(Result::transpose)
+    }
+}
+
+impl Drop for GrpcReader {
+    fn drop(&mut self) {
+        self.0.lock().room = None;
     }
 }
 
@@ -203,5 +230,76 @@ impl Cutter {
         ready!(wait.gap.as_mut().poll(context));
         wait.gap.set(sleep(ROOM_CHECK_GAP));
         Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use futures_util::{FutureExt, StreamExt};
+    use h2::SendStream;
+    use tonic::codegen::http::Request;
+
+    use super::*;
+    use crate::access::Holder;
+
+    const BYTES_MAX: usize = 256 << 10;
+
+    /// Both ends of one call. Their connection runs whenever the test sleeps.
+    async fn open_call(allowance: &Allowance) -> (SendStream<Bytes>, Requests) {
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let (client, server) = tokio::join!(h2::client::handshake(near), h2::server::handshake::<_>(far));
+        let ((mut client, connection), mut server) = (client.unwrap(), server.unwrap());
+        let (answer, sent) = client.send_request(Request::post("http://scree/").body(()).unwrap(), false).unwrap();
+        tokio::spawn(async move { (connection.await, client, answer) });
+        let (request, reply) = server.accept().await.unwrap().unwrap();
+        tokio::spawn(async move { (server.accept().await.is_none(), reply) });
+        let limit = Limit { bytes_max: BYTES_MAX, refusal: Status::out_of_range };
+        (sent, Requests::new(request.into_body(), allowance.clone(), limit))
+    }
+
+    async fn deliver(sent: &mut SendStream<Bytes>, bytes: u32, requests: &Requests) {
+        sent.send_data([&[0], &bytes.to_be_bytes()[..], &vec![0; bytes as usize]].concat().into(), false).unwrap();
+        for _ in 0..100 {
+            tokio::task::yield_now().await;
+        }
+        poll_fn(|context| Poll::Ready(requests.end_turn(context))).await.unwrap();
+    }
+
+    fn allowance() -> Allowance {
+        Allowance::new(Arc::default(), Holder::Anybody)
+    }
+
+    #[tokio::test]
+    async fn the_room_for_a_long_request_goes_back_with_the_buffer_of_its_decoder() {
+        let allowance = allowance();
+        let free = || Vec::from_iter(std::iter::from_fn(|| allowance.bulk(BYTES_MAX).ok())).len();
+        let ((mut sent, requests), before) = (open_call(&allowance).await, free());
+        deliver(&mut sent, 5000, &requests).await;
+        let mut body = requests.clone().into_body().into_data_stream();
+        assert!(body.next().await.unwrap().is_ok() && free() < before);
+        drop(body);
+        assert_eq!(free(), before);
+    }
+
+    #[tokio::test]
+    async fn a_reader_in_another_task_learns_that_the_call_has_ended() {
+        let (_sent, requests) = open_call(&allowance()).await;
+        let (guard, mut body) = (requests.guard(), requests.into_body().into_data_stream());
+        assert!(body.next().now_or_never().is_none());
+        drop(guard);
+        assert!(body.next().now_or_never().is_some_and(|next| next.unwrap().is_err()));
+    }
+
+    #[tokio::test]
+    async fn nothing_waits_unpaid_for_a_call_that_has_found_no_room() {
+        let allowance = allowance();
+        let (mut sent, requests) = open_call(&allowance).await;
+        let _others = Vec::from_iter(std::iter::from_fn(|| allowance.call()));
+        for _ in 0..2 {
+            deliver(&mut sent, 20_000, &requests).await;
+        }
+        assert!(!requests.are_open() && !requests.lock().arrivals.has_queue());
     }
 }
