@@ -11,6 +11,8 @@
 
 Both tests are in `service/budget.rs`. They show the accounts alone, and neither case was played on real processes. The first is open.
 
-- **Names are in no budget.** Four million took a sender to [1,710 MiB](../siblings-stream.md), so clients that exhaust their budgets beside them could take it past 3 GB. The test is `the_budgets_leave_room_for_the_most_names`.
+- **Names are in no budget.** Four million took a sender to [1,710 MiB](../siblings-stream.md), so clients that exhaust their budgets beside them could take it past 3 GB. Each name now takes 430 bytes of the clients' budget, once a second, so that new connections are refused first (`clients_make_way_for_names`).
+  That holds the sum up to 2.5 million. Beyond them it does not, since 256 MiB must stay for anybody to connect: the most names come to 2.7 GB, where they came to 3.8. `the_budgets_leave_room_for_the_most_names` is still expected to fail.
+  A name has 64 bytes in memory and 53 on disk. The rest are copies for checkpoints, and those would have to go.
 - **A crowd of gRPC clients could starve Kafka clients that are served already.** That is new with this fix, and was a lead of an independent test of the core. Connections leave 128 MiB, but some 3,200 calls on top of them
   take that too. Each Kafka request needs new room, so those now have 48 MiB of their own to fall back on. The test is `a_crowd_of_calls_leaves_room_for_kafkas_clients_that_are_served_already`.

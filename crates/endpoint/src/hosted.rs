@@ -114,6 +114,10 @@ impl Service {
         store.log().bytes()
     }
 
+    pub fn names(&self) -> usize {
+        with_driver!(self, driver => driver.report().producers)
+    }
+
     /// Feeds the member, or fails at a lone end.
     pub fn order<T>(&self, feed: impl FnOnce(&mut Member) -> T) -> Result<T> {
         with_driver!(self, driver => order(driver, feed))

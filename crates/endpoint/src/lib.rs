@@ -134,6 +134,7 @@ fn serve(
     let for_clients = (papers.access.clone(), Guests::of_api(node.end(), hosted.has_several()));
     let ((entrance, api), (threads, client_threads)) = (channel(None), channel(None));
     let budget = Arc::<service::Budget>::default();
+    charge_names(hosted.clone(), budget.clone())?;
     if !is_member && hosted.has_several() {
         fence::show_presence(&hosted, &mesh.handle());
     }
@@ -183,4 +184,15 @@ fn serve(
     loop {
         std::thread::park();
     }
+}
+
+/// On a thread of its own, since a stream's lock may be held for long.
+fn charge_names(hosted: Arc<Hosted>, budget: Arc<service::Budget>) -> std::io::Result<()> {
+    let charge = move || {
+        loop {
+            budget.charge_names(hosted.open().map(|open| open.service.names()).sum());
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+    };
+    std::thread::Builder::new().name("names".into()).spawn(charge).map(drop)
 }

@@ -1,6 +1,6 @@
 //! What clients can make an endpoint hold. It comes to three quarters of the 2 GB that an endpoint is given.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use tokio::sync::watch;
 
@@ -9,6 +9,10 @@ use crate::call_error::{CallError, Cause};
 
 /// For connections and calls, Kafka's too. Each pays for its least, and for more only while it holds more.
 const SEATS_BYTES: usize = 1312 << 20;
+/// What a producer's name takes at its peak, with the checkpoints' copies. Four million took a sender to 1,710 MiB.
+const NAME_BYTES: usize = 430;
+/// Names are paid for out of the seats, but leave this much of them, or nobody could connect.
+const SEATS_BYTES_MIN: usize = 2 * SPARE_BYTES;
 /// Only for the requests of Kafka's clients, once a crowd has taken the seats. It holds one of the longest.
 const KAFKA_REQUESTS_BYTES: usize = 48 << 20;
 /// The most of the seats that Kafka's clients of all further streams may take together. One stream gets three quarters.
@@ -58,6 +62,7 @@ pub struct Budget {
     streams_submits: Quota,
     streams_reads: Quota,
     pub further_kafka: Quota,
+    names: Mutex<Lease>,
 }
 
 /// The budget, as one connection may draw on it. Each request has this among its extensions.
@@ -88,6 +93,7 @@ impl Default for Budget {
         let kafka_requests = Quota::new(KAFKA_REQUESTS_BYTES);
         let [streams_bulk, streams_submits, streams_reads] = [BULK_BYTES, SUBMITS_MAX, READS_MAX].map(Quota::new);
         Budget {
+            names: seats.empty_lease(&Holder::Anybody).into(),
             seats,
             kafka_requests,
             windows,
@@ -105,6 +111,14 @@ impl Default for Budget {
 }
 
 impl Budget {
+    /// Of all streams. No name is refused for this, so what clients hold now is taken at a later call.
+    pub fn charge_names(&self, names: usize) {
+        let mut lease = self.names.lock().expect("nothing panics under this lock");
+        let (due, spare) = (names.saturating_mul(NAME_BYTES), self.seats.free().saturating_sub(OWN_SPARE_BYTES));
+        let bytes = due.min(SEATS_BYTES - SEATS_BYTES_MIN).min(lease.amount() + spare);
+        lease.resize(bytes);
+    }
+
     /// It leaves `spare_bytes`, and what commands need.
     pub fn for_kafka(&self, holder: &Holder, bytes: usize, spare_bytes: usize) -> Option<Lease> {
         let mut seat = self.seats.empty_lease(holder);
@@ -245,13 +259,31 @@ mod tests {
         }
     }
 
+    /// The most that names, clients and a full window then take together.
+    fn bytes_beside(names: usize) -> usize {
+        let budget = Budget::default();
+        budget.charge_names(names);
+        let Budget { seats, kafka_requests, bulk, parked, .. } = budget;
+        let window_bytes = scree_stream::Settings::default().window_bytes as usize;
+        [seats, kafka_requests, bulk, parked].iter().map(Quota::free).sum::<usize>() + window_bytes + names * NAME_BYTES
+    }
+
+    #[test]
+    fn clients_make_way_for_names() {
+        assert!([1000, 1_000_000, 2_500_000].into_iter().all(|names| bytes_beside(names) < 2_000_000_000));
+        let allowance = Allowance::new(Arc::default(), Holder::Anybody);
+        let crowd = Vec::from_iter(std::iter::from_fn(|| allowance.connection(0)));
+        allowance.budget.charge_names(scree_stream::PRODUCERS_MAX);
+        assert!(allowance.call().is_some(), "those that are connected go on");
+        drop(crowd);
+        allowance.budget.charge_names(scree_stream::PRODUCERS_MAX);
+        assert!(allowance.budget.seats.free() == SEATS_BYTES_MIN && allowance.connection(0).is_some());
+    }
+
     /// Known issue (`journal/bugs/budgets-add-up-to-over-2-gb.md`).
     #[test]
     #[should_panic(expected = "over 2 GB")]
     fn the_budgets_leave_room_for_the_most_names() {
-        // Measured at a sender with four million.
-        const NAMES_PEAK_BYTES: usize = 1710 << 20;
-        let Budget { seats, bulk, parked, .. } = Budget::default();
-        assert!(seats.free() + bulk.free() + parked.free() + NAMES_PEAK_BYTES < 2_000_000_000, "over 2 GB");
+        assert!(bytes_beside(scree_stream::PRODUCERS_MAX) < 2_000_000_000, "over 2 GB");
     }
 }
