@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::NodeId;
 
@@ -37,7 +38,7 @@ pub enum BadLabel {
 impl Label {
     /// What two spellings of one region or provider have in common.
     pub fn fold(text: &str) -> String {
-        text.to_lowercase().split_whitespace().collect()
+        text.nfkc().collect::<String>().to_lowercase().split_whitespace().collect()
     }
 }
 

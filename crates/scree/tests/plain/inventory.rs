@@ -136,6 +136,13 @@ fn a_provider_counts_once_however_it_is_spelt() {
 }
 
 #[test]
+fn a_provider_counts_once_whether_or_not_its_accents_are_characters_of_their_own() {
+    let inventory = INVENTORY.replace("Acme, Inc.", "T\u{e9}l\u{e9}com").replace("Birch", "Te\u{301}le\u{301}com");
+    let said = plan(&Mesh::empty("tcp"), &inventory, "");
+    assert!(said.contains("providers that must fall: 1 ("), "{said}");
+}
+
+#[test]
 fn a_name_that_is_like_one_of_screes_own_signs_for_no_other_relay() {
     let mesh = Mesh::empty("tcp");
     plan(&mesh, &INVENTORY.replace("ams-1", "R1"), "--dir site");
