@@ -171,7 +171,12 @@ impl Admins {
 impl Poll {
     /// Waits for each address that has yet to answer or fail. Late answers go last.
     pub fn finish(&mut self) {
-        while self.take_next(Duration::MAX) {}
+        self.wait_for_others(Duration::MAX);
+    }
+
+    /// The same, until none has come for so long.
+    pub fn wait_for_others(&mut self, patience: Duration) {
+        while self.take_next(patience) {}
     }
 
     /// Each address that has given no status, and why.

@@ -2,9 +2,11 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use itertools::Itertools;
+use scree_base::NodeId;
 use scree_endpoint::{Answers, Finding, Health, StreamSummary, Summary, warning};
 use scree_node::process::printable;
 use serde_json::{Value, json};
@@ -16,6 +18,10 @@ use super::scope::stream_name;
 const UNKNOWN: u8 = 3;
 /// `--json` has them all.
 const NAMES_SHOWN_MAX: usize = 12;
+/// For a member that its leader does not hear. It is mostly down, and its fault is known already.
+const ABSENT_WAIT_MAX: Duration = Duration::from_secs(1);
+/// What such a member finds whatever keeps it away.
+const OF_ANY_ABSENT: [&str; 3] = ["no_leader", "group_waits", "catching_up"];
 
 #[derive(clap::Args)]
 #[command(
@@ -64,6 +70,9 @@ impl Status {
         if summary.health == Health::Ok {
             poll.finish();
             doubts(&poll).into_iter().for_each(|finding| summary.add(finding));
+        } else if summary.findings.iter().any(|it| it.reason == "member_absent") {
+            poll.wait_for_others(ABSENT_WAIT_MAX);
+            causes_of_absence(&poll, summary).into_iter().for_each(|finding| summary.add(finding));
         }
         let health = summary.health;
         let text = match self.json {
@@ -96,11 +105,28 @@ fn other_version(node: &str) -> Finding {
 fn doubts(poll: &Poll) -> Vec<Finding> {
     let failures = poll.failures().join(" ");
     let silent = format!("{failures} Start that member, or take its address out of --at.");
-    let others = poll.answers[1..].iter().map(|answer| &answer.status.summary);
-    let grave = others.filter_map(|it| Some((it.node, it.findings.first().filter(|_| it.health == Health::Critical)?)));
-    let unwell = grave.map(|(node, it)| format!("Member {node} reports `{}`: {}", it.reason, it.words)).join(" ");
     let silent = (!failures.is_empty()).then(|| warning("address_silent", silent));
-    silent.into_iter().chain((!unwell.is_empty()).then(|| warning("member_unwell", unwell))).collect()
+    silent.into_iter().chain(unwell_members(poll, |_, _| true)).collect()
+}
+
+/// Only the leader passes on what members say, and only of those that it hears.
+fn causes_of_absence(poll: &Poll, leader: &Summary) -> Option<Finding> {
+    let members = || leader.group.iter().flat_map(|group| &group.members);
+    unwell_members(poll, |node, finding| {
+        members().any(|it| it.name == node && !it.state.is_current())
+            && !OF_ANY_ABSENT.contains(&finding.reason.as_str())
+            && leader.findings.iter().all(|it| it.words != finding.words)
+    })
+}
+
+/// The first critical finding of each other address, among those that are `news`.
+fn unwell_members(poll: &Poll, is_news: impl Fn(NodeId, &Finding) -> bool) -> Option<Finding> {
+    let grave = poll.answers[1..].iter().filter_map(|answer| {
+        let Summary { node, findings, .. } = &answer.status.summary;
+        Some((node, findings.iter().find(|it| it.health == Health::Critical && is_news(*node, it))?))
+    });
+    let words = grave.map(|(node, it)| format!("Member {node} reports `{}`: {}", it.reason, it.words)).join(" ");
+    (!words.is_empty()).then(|| warning("member_unwell", words))
 }
 
 fn line(finding: &Finding) -> String {
