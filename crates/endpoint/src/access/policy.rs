@@ -1,6 +1,7 @@
 //! An endpoint's TLS files, and what it reads from a client's certificate.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -102,6 +103,19 @@ impl Policy {
             );
         }
         Ok(())
+    }
+
+    /// Those that the endpoint's own certificate is for. None if it has a host name too.
+    pub fn only_addresses(config: &TlsConfig) -> Result<Option<Vec<IpAddr>>> {
+        let chain = read_certificates(&config.certificate)?;
+        let own = parse(chain.first().context("it has no certificate")?)?;
+        let names = own.subject_alternative_name()?.map_or(&[][..], |names| &names.value.general_names);
+        let address = |name: &GeneralName| {
+            let GeneralName::IPAddress(bytes) = *name else { return None };
+            <[u8; 4]>::try_from(bytes).map(IpAddr::from).or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()
+        };
+        let has_host_name = names.iter().any(|name| matches!(name, GeneralName::DNSName(_)));
+        Ok((!has_host_name).then(|| names.iter().filter_map(address).collect()))
     }
 
     /// The same for all policies that have the same `revoked` and `client_ca`, in whatever order and spelling.
@@ -242,9 +256,10 @@ fn expiry(certificate: &X509Certificate) -> Expiry {
     Expiry { unix_s, what: format!("the TLS certificate {}", certificate.subject()) }
 }
 
-/// Tools differ in case, colons, blanks and leading zeros.
+/// Tools differ in case, colons, blanks and leading zeros. OpenSSL puts a label and `=` first.
 fn plain_serial(serial: &str) -> Result<String> {
-    let digits = serial.replace([':', ' '], "").to_ascii_lowercase();
+    let digits =
+        serial.split_once('=').map_or(serial, |(_, number)| number).replace([':', ' '], "").to_ascii_lowercase();
     let is_hexadecimal = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
     ensure!(is_hexadecimal, "{serial:?} is not a serial number in hexadecimal");
     Ok(digits.trim_start_matches('0').to_owned())

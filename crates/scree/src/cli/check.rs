@@ -1,10 +1,10 @@
 //! `scree check`, which changes nothing, and may run beside the node.
 
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use rustix::process::geteuid;
 use scree_base::{Charter, Labels, Topology};
@@ -16,13 +16,13 @@ use scree_node::membership::{serials, strength};
 use scree_node::{Config, SiteStream, config, folder, input, issue_notes, labels, process};
 use scree_stream::Role;
 
+use super::node_user::NodeUser;
 use super::port_holder;
-use super::reinstate::become_owner_of;
 
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Check {
-    /// A node's config, with the files, folders and addresses that it names. Root is taken to ask for the owner of its key
+    /// A node's config, with the files, folders and addresses that it names. Root is taken to ask for the node's user
     #[arg(long)]
     config: Option<PathBuf>,
     /// A topology by itself, as for `scree init`
@@ -50,13 +50,14 @@ fn check_node(path: &Path) -> Result<()> {
     input::refuse_pipes();
     let (identity, expiries) = check_files(&config)?;
     let charter = &identity.charter;
-    check_as_owner(path, &config.key)?;
+    check_as_user(path, &config)?;
     // The files of one that runs change meanwhile, and it has opened them.
     let runs = || config::bind(config.listen, "neighbours").is_err() && is_running(&config);
     let rehearse = |stream: &SiteStream| scree_endpoint::rehearse_start(stream, &identity);
     check_streams(&config, |stream| {
         if runs() { Ok(()) } else { rehearse(stream).or_else(|error| if runs() { Ok(()) } else { Err(error) }) }
     })?;
+    check_certificate(&config, runs())?;
     outln!("node: {}\nkey: {}\nserial: {}", config.node, identity.key.public().signing, charter.edition.serial)?;
     outln!("neighbours: {}", charter.neighbours.len())?;
     show_members(charter.members(config.node).count())?;
@@ -129,14 +130,37 @@ fn show_streams(config: &Config) -> Result<()> {
 }
 
 /// Root may use files that the node's user may not.
-fn check_as_owner(config: &Path, key: &Path) -> Result<()> {
-    let owner = key.metadata()?.uid();
-    if !geteuid().is_root() || owner == 0 {
+fn check_as_user(path: &Path, config: &Config) -> Result<()> {
+    let Some(user) = NodeUser::of(path, config).filter(|_| geteuid().is_root()) else { return Ok(()) };
+    let check = || user.become_in_this_thread().and_then(|()| check_files(&Config::load(path)?));
+    let outcome = std::thread::scope(|scope| scope.spawn(check).join()).expect("it does not panic");
+    outcome.map(drop).with_context(|| format!("the node cannot start as {user}"))
+}
+
+/// No client would take it. One that runs may be known by another address, as behind NAT, and has shown that it is.
+fn check_certificate(config: &Config, runs: bool) -> Result<()> {
+    let Some((endpoint, tls)) = config.endpoint.as_ref().and_then(|it| Some((it, it.tls.as_ref()?))) else {
+        return Ok(());
+    };
+    // A name can stand for any address.
+    let Some(listed) = Policy::only_addresses(tls)? else { return Ok(()) };
+    let is_own = |ip: &IpAddr| TcpListener::bind((*ip, 0)).is_ok();
+    let is_named = |own: IpAddr| match own.to_canonical() {
+        own if own.is_unspecified() => listed.iter().any(is_own),
+        // Only a proxy on this machine can call there.
+        own => listed.contains(&own) || own == Ipv4Addr::LOCALHOST || own == Ipv6Addr::LOCALHOST,
+    };
+    if [endpoint.api, endpoint.admin].iter().any(|own| is_named(own.ip())) {
         return Ok(());
     }
-    let check = || become_owner_of(key).map_err(Into::into).and_then(|()| check_files(&Config::load(config)?));
-    let outcome = std::thread::scope(|scope| scope.spawn(check).join()).expect("it does not panic");
-    outcome.map(drop).with_context(|| format!("the node cannot start as user {owner}, who owns its key"))
+    let words = format!(
+        "the certificate {} is for [{}], so a client that calls {} refuses it: issue one whose --host has this \
+         machine's address too",
+        tls.certificate.display(),
+        listed.iter().join(", "),
+        endpoint.api
+    );
+    if runs { outln!("warning: {words}") } else { bail!(words) }
 }
 
 fn check_addresses(config: &Config, charter: &Charter) -> Result<()> {

@@ -182,6 +182,13 @@ impl Change {
                 roster.rekey(endpoint, read_node_key(&key)?)?;
                 roster.retire(endpoint)?;
                 let member = roster.member(endpoint)?;
+                if let Some((new, peer)) = address.zip(member.peer_address).filter(|_| peer_address.is_none()) {
+                    ensure!(
+                        new.ip() == member.address.ip() || peer.ip() != member.address.ip(),
+                        "{endpoint} is in a group, whose other members would go on calling it at {peer}: add \
+                         --peer-address. If the whole site is lost, replace each member"
+                    );
+                }
                 member.peer_address = peer_address.or(member.peer_address);
                 member.address = address.unwrap_or(member.address);
                 // That is how a member of a group gets a new key where it is.

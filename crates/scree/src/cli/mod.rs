@@ -21,6 +21,7 @@ mod json_lines;
 mod lines;
 mod member;
 mod node;
+mod node_user;
 mod offsets;
 mod place;
 mod plan;

@@ -1,10 +1,11 @@
 //! `scree keygen`, `scree rekey` and `scree install`, which are run on a node's own machine.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::geteuid;
 use scree_base::SecretKey;
 use scree_node::key_file::{self, NodeKey};
 use scree_node::output::{self, Draft};
@@ -15,7 +16,7 @@ const DRAFT_EXTENSION: &str = "installing";
 
 #[derive(clap::Args)]
 pub struct Keygen {
-    /// Gets the secret. It must not exist yet
+    /// Gets the secret. It must not exist yet. Root gives it to the owner of its folder
     file: PathBuf,
 }
 
@@ -43,14 +44,27 @@ impl Keygen {
     pub fn run(self) -> Result<()> {
         let key = SecretKey::generate(&mut rand::rng());
         key_file::write_secret(&self.file, &key)?;
+        self.hand_over().inspect_err(|_| _ = fs::remove_file(&self.file))?;
         announce(&key, &self.file)
+    }
+
+    /// The node could not read a key of root's.
+    fn hand_over(&self) -> Result<()> {
+        let owner = self.file.with_file_name(".").metadata()?.uid();
+        let handed = if geteuid().is_root() && owner != 0 { lchown(&self.file, Some(owner), None) } else { Ok(()) };
+        handed.with_context(|| format!("cannot give {} to the owner of its folder", self.file.display()))
     }
 }
 
 impl Rekey {
     pub fn run(self) -> Result<()> {
-        let key = SecretKey::generate(&mut rand::rng());
-        announce(&key, &next_key::write(&Config::load(&self.config)?, &key)?)
+        let (config, key) = (Config::load(&self.config)?, SecretKey::generate(&mut rand::rng()));
+        let node = config.node;
+        ensure!(
+            node.is_relay() || !config.standing().is_ok_and(|it| it.charter.is_group(node)),
+            "{node} is in a group, and changes its key by `scree keygen` and `scree member replace`"
+        );
+        announce(&key, &next_key::write(&config, &key)?)
     }
 }
 
