@@ -125,7 +125,8 @@ fn serve(
     // A receiver that has its exclusions only in memory must not say that it has stored any.
     let (in_session, may_speak) = (hosted.clone(), node.end() == NodeId::SENDER || premises.folders.is_ok());
     let session = move || in_session.first_session().filter(|_| may_speak);
-    let case_post = CasePost::start(&identity.charter, exclusions.clone(), mesh.handle(), session)?;
+    let case_post =
+        CasePost::start(&identity.charter, exclusions.clone(), papers.access.clone(), mesh.handle(), session)?;
     let reloader = reload::Unstarted::new(courier);
 
     let runtime =

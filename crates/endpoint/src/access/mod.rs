@@ -1,5 +1,6 @@
 //! Who may use an endpoint's API and admin address: mutual TLS, with the rights written in the client's certificate.
 
+mod far_list;
 mod forms;
 mod listener;
 mod lobby;
@@ -17,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use anyhow::Result;
+pub(crate) use far_list::Revocations;
 use futures_util::task::AtomicWaker;
 pub(crate) use listener::{Client, GuardedListener, Guests, WARNING_GAP, for_admins};
 pub use policy::Policy;
@@ -32,6 +34,7 @@ use tokio_rustls::rustls::server::Acceptor;
 use tokio_rustls::server::TlsStream;
 
 use self::policy::Credential;
+use crate::finding::{Finding, warning};
 
 /// The policy in force, and the clients that are connected under it.
 pub(crate) struct Access(Mutex<State>);
@@ -40,6 +43,22 @@ struct State {
     policy: Policy,
     digest: String,
     passes: Vec<Weak<Pass>>,
+    own: Revocations,
+    /// The last that the far end has told, and whether it did so in the present session.
+    far: Option<(Revocations, bool)>,
+}
+
+impl State {
+    /// Cuts off those whom either end's list now turns away.
+    fn enforce(&self) {
+        self.policy.revoke_too(self.far.as_ref().map_or(&[], |(far, _)| far.numbers_for(&self.own)));
+        for pass in self.passes.iter().filter_map(Weak::upgrade) {
+            if let Err(why) = self.policy.check(&pass.credential) {
+                tracing::warn!("cut off the client {}: {why}", pass.credential.name);
+                pass.withdraw();
+            }
+        }
+    }
 }
 
 /// Lasts as long as one client's connection.
@@ -71,7 +90,8 @@ impl Pass {
 
 impl Access {
     pub fn new(policy: Policy) -> Access {
-        Access(Mutex::new(State { digest: policy.digest(), policy, passes: Vec::new() }))
+        let (digest, own) = (policy.digest(), policy.revocations());
+        Access(Mutex::new(State { digest, policy, passes: Vec::new(), own, far: None }))
     }
 
     /// Connections stay, but for those of clients that the new policy would have turned away. What is revoked
@@ -79,14 +99,33 @@ impl Access {
     pub fn reload(&self, config: &TlsConfig) -> Result<()> {
         let (loaded, mut state) = (Policy::load(config), self.lock());
         let outcome = loaded.map(|policy| state.policy = policy).inspect_err(|_| state.policy.revoke(config));
-        state.digest = state.policy.digest();
-        for pass in state.passes.iter().filter_map(Weak::upgrade) {
-            if let Err(why) = state.policy.check(&pass.credential) {
-                tracing::warn!("cut off the client {}: {why}", pass.credential.name);
-                pass.withdraw();
-            }
-        }
+        (state.digest, state.own) = (state.policy.digest(), state.policy.revocations());
+        state.enforce();
         outcome
+    }
+
+    pub fn revocations(&self) -> Revocations {
+        self.lock().own.clone()
+    }
+
+    pub fn handle_far_list(&self, far: Revocations) {
+        let mut state = self.lock();
+        if state.far.replace((far.clone(), true)).is_none_or(|(last, _)| last != far) {
+            state.enforce();
+        }
+    }
+
+    /// The far end's list still holds, but may have changed since.
+    pub fn handle_session_end(&self) {
+        self.lock().far.iter_mut().for_each(|(_, is_current)| *is_current = false);
+    }
+
+    pub fn finding(&self) -> Option<Finding> {
+        let words = "`revoked` differs between the two ends, so a client that one lists may get in at the other just \
+                     after a restart or a failover. Make them the same, and reload.";
+        let state = self.lock();
+        let differs = state.far.as_ref().is_some_and(|(far, is_current)| *is_current && far.contradicts(&state.own));
+        differs.then(|| warning("revoked_differs", words.to_owned()))
     }
 
     /// Of whom it admits, for the members of a group to compare.

@@ -18,6 +18,7 @@ use tokio_rustls::rustls::{CertificateError, RootCertStore, ServerConfig};
 use x509_parser::oid_registry as oids;
 use x509_parser::prelude::{GeneralName, X509Certificate};
 
+use super::far_list::Revocations;
 use super::forms;
 use super::revocation::Revoking;
 
@@ -38,6 +39,8 @@ struct Trust {
     anchors: Vec<(CertificateDer<'static>, u64)>,
     /// Serial numbers, and SHA-256 fingerprints for where two authorities have given out the same number.
     revoked: Vec<String>,
+    /// The same, from the far end's list.
+    revoked_afar: Vec<String>,
 }
 
 /// What a client has shown.
@@ -61,7 +64,12 @@ impl Policy {
         let expiries = chain.iter().chain(&authorities).map(|der| Ok(expiry(&parse(der)?))).collect::<Result<_>>()?;
 
         let verifier = verifier_for(authorities.iter())?;
-        let trust = Arc::new(Mutex::new(Trust { authorities, anchors: Vec::new(), revoked: Vec::new() }));
+        let trust = Arc::new(Mutex::new(Trust {
+            authorities,
+            anchors: Vec::new(),
+            revoked: Vec::new(),
+            revoked_afar: Vec::new(),
+        }));
         let shared = trust.clone();
         let refusal = Box::new(move |chain: &[_], now| lock(&shared).refusal(chain, now));
         let mut server = ServerConfig::builder_with_provider(provider())
@@ -125,6 +133,19 @@ impl Policy {
         fingerprint(&scree_base::encode(&(BTreeSet::from_iter(&trust.revoked), authorities)))
     }
 
+    pub(super) fn revocations(&self) -> Revocations {
+        let trust = lock(&self.trust);
+        let authorities = BTreeSet::from_iter(trust.authorities.iter().map(|authority| &authority[..]));
+        Revocations::new(fingerprint(&scree_base::encode(&authorities)), BTreeSet::from_iter(trust.revoked.clone()))
+    }
+
+    /// In place of those that it was last given.
+    pub(super) fn revoke_too(&self, numbers: &[String]) {
+        let mut trust = lock(&self.trust);
+        trust.revoked_afar = numbers.to_vec();
+        trust.choose_anchors();
+    }
+
     /// Adds those entries of the config's list that are well formed.
     pub(super) fn revoke(&self, config: &TlsConfig) {
         lock(&self.trust).revoke(config);
@@ -143,6 +164,10 @@ fn lock(trust: &Mutex<Trust>) -> MutexGuard<'_, Trust> {
 impl Trust {
     fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
+        self.choose_anchors();
+    }
+
+    fn choose_anchors(&mut self) {
         let unrevoked = self.authorities.iter().filter(|it| !self.is_under_revoked(it));
         self.anchors = unrevoked.map(|it| (it.clone(), self.last_second(it, LINE_MAX))).collect();
     }
@@ -182,7 +207,8 @@ impl Trust {
     fn check_unrevoked(&self, certificate: &CertificateDer) -> Result<()> {
         let serial = plain_serial(&parse(certificate)?.raw_serial_as_string())?;
         let mut fingerprints = forms::of(certificate).flat_map(|form| plain_serial(&fingerprint(&form)));
-        let is_listed = self.revoked.contains(&serial) || fingerprints.any(|it| self.revoked.contains(&it));
+        let has = |number: &String| self.revoked.contains(number) || self.revoked_afar.contains(number);
+        let is_listed = has(&serial) || fingerprints.any(|it| has(&it));
         ensure!(!is_listed, "its certificate {serial} is revoked");
         Ok(())
     }

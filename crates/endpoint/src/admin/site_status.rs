@@ -34,7 +34,8 @@ pub async fn site_status(hosted: &Hosted, papers: &Papers, look: Look) -> Status
             }
         }
     }
-    hosted.known.findings().for_each(|finding| site.summary.insert(finding));
+    let access = papers.access.as_ref().and_then(|access| access.finding());
+    hosted.known.findings().chain(access).for_each(|finding| site.summary.insert(finding));
     site
 }
 

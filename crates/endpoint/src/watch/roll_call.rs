@@ -83,8 +83,9 @@ impl<R: Role> Watch<R> {
             }
             Question::Verdict if self.leads() => {
                 let mut findings = self.fresh_status().await.summary.findings;
-                // Only the leader hears how many streams the far site has.
-                findings.extend(self.papers.known.findings().filter(|_| self.is_of_main()));
+                // Only the leader hears how many streams the far site has, and whom it has revoked.
+                let access = self.papers.access.as_ref().and_then(|access| access.finding());
+                findings.extend(self.papers.known.findings().chain(access).filter(|_| self.is_of_main()));
                 Some(Answer::Verdict(findings))
             }
             Question::Verdict => None,

@@ -167,6 +167,42 @@ fn a_reload_cuts_off_a_revoked_client_and_no_other() {
 }
 
 #[test]
+fn an_end_without_the_list_refuses_whom_the_other_has_revoked_and_both_say_so() {
+    let mut mesh = guarded_mesh();
+    let serial = mesh.succeed("access issue stolen --dir pki --watch", "")["serial ".len()..].trim().to_owned();
+    let monitor = client(&mesh, "monitor", "--watch");
+    let thief = monitor.replace("monitor", "stolen");
+    let list = |mesh: &Mesh, end, revoked| {
+        mesh.configure(end, |config| config.endpoint.as_mut().unwrap().tls.as_mut().unwrap().revoked = revoked)
+    };
+    list(&mesh, "receiver", vec![serial]);
+    mesh.start_all();
+    let status = |end, client: &str| mesh.run(&format!("status {} {client}", mesh.at(&[end])), "");
+    for end in ["sender", "receiver"] {
+        wait_until("it warns", || String::from_utf8_lossy(&status(end, &monitor).stdout).contains("`revoked` differs"));
+    }
+    assert_eq!(status("sender", &thief).status.code(), Some(3));
+
+    // Neither end hands the other's entries back.
+    list(&mesh, "receiver", Vec::new());
+    mesh.hang_up("receiver", "reloaded");
+    wait_until("it is admitted", || ["sender", "receiver"].iter().all(|end| status(end, &thief).status.success()));
+}
+
+#[test]
+#[should_panic(expected = "it was let in")]
+fn nor_should_it_admit_them_before_it_has_heard_the_other() {
+    let mut mesh = guarded_mesh();
+    let serial = mesh.succeed("access issue stolen --dir pki --watch", "")["serial ".len()..].trim().to_owned();
+    mesh.configure("receiver", |config| config.endpoint.as_mut().unwrap().tls.as_mut().unwrap().revoked.push(serial));
+    let monitor = client(&mesh, "monitor", "--watch");
+    ["receiver", "sender"].into_iter().for_each(|end| mesh.start(end));
+    let status = |client: &str| mesh.run(&format!("status {} {client}", mesh.at(&["sender"])), "").status.code();
+    wait_until("it answers", || status(&monitor) == Some(2));
+    assert_eq!(status(&monitor.replace("monitor", "stolen")), Some(3), "it was let in");
+}
+
+#[test]
 fn a_named_pipe_in_place_of_a_file_holds_up_no_revocation_and_no_check() {
     let mut mesh = guarded_mesh();
     mesh.start_all();

@@ -488,6 +488,10 @@ fn members_that_admit_other_clients_are_reported_until_they_agree() {
     wait_until("it warns", || reports(&admins, "`revoked` or `client_ca` differs"));
     wait_until("the other end warns", || !status(&senders).status.success());
     change("receiver.2", &|tls| tls.revoked = vec!["a".into(), "b".into()]);
+    wait_until("only the ends differ", || {
+        reports(&admins, "`revoked` differs between the two ends") && !reports(&admins, "`client_ca` differs")
+    });
+    SENDERS.into_iter().for_each(|member| change(member, &|tls| tls.revoked = vec!["a".into(), "b".into()]));
     wait_until("all is well", || status(&admins).status.success());
 
     mesh.succeed("access init --dir other", "");
