@@ -32,7 +32,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | `an_upgrade_ends_a_fork_that_the_endpoint_had_taken` | only a warning, `membership_unproven` |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | security | [a node that is resumed from a snapshot of its memory repeats itself](memory-snapshot-repeats-serials.md) until its clock is right | **none** that fails | partly mended |
-| security | [a single end without the `revoked` list admits revoked clients](playbook-gives-a-new-member-no-revocations.md) | **none** | members compare their lists; the two ends may have different authorities |
+| security | [an end without the `revoked` list admits revoked clients until it hears the other end](end-without-the-list-admits-revoked-clients.md) | `nor_should_it_admit_them_before_it_has_heard_the_other` | mended once they have a session, if they have the same `client_ca` |
 | security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md) | `nor_anything_that_it_has_stored` | a mend stopped moved groups, and was undone; its entry has the next try |
 | security, as a limit | [no forward secrecy](../membership-lineage.md) | **none** | not tried; it needs a fresh exchange in the ends' handshake |
 | security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | **none** | not tried |
@@ -40,7 +40,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | slow | [a restart under attack stops a single end's stream for 4 to 5 s](../restart-as-a-pause.md) | **none**; `bench/limits restarts` measures it | 0.7 to 1.0 s was built, and let a retired key in |
 | slow | [packets that wait in the sender's own line are sent again](../repeats.md#drawn-meshes) | **none** | traced on three drawn meshes; not tried |
 | slow | [the busiest producer waits longest at a full window](../line-at-a-full-window.md) | **none** | the sender cannot see its backlog |
-| stop | what independent tests have found at the limits, behind proxies, between members, in the mesh and in the runbooks | the scripts in `tests/open_bugs`; [known issues](../../docs/known-issues.md) describes each | not tried |
+| stop | what independent tests have found at the limits, behind proxies, between members and in the mesh | the scripts in `tests/open_bugs`; [known issues](../../docs/known-issues.md) describes each | not tried |
 | stop | [Kafka reads nothing from a receiver that has restarted without a sender](kafka-reads-nothing-without-a-sender.md), and [new groups are refused needlessly](new-kafka-groups-are-refused-needlessly.md) | in `tests/test_kafka_offsets.py` and `tests/test_kafka_starts.py` | |
 | stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, and for 10 s if its volume hangs at a start | **none** | needs an election for the site itself |
 | stop | [kafkajs with its default `maxRetryTime` waits up to 70 s](kafkajs-retry-reorders-records.md) | `test_a_chained_producer_with_the_default_pauses...` | going on could reorder |
@@ -234,6 +234,11 @@ A bug is fixed unless it is [listed above](#open).
 - [A pause of the receiver gave a healthy gateway's command to its standby](paused-receiver-ends-a-lease.md)
 - [A call without a bookmark took another program's message for its own](plain-counts-pass-for-the-callers-own.md)
 - [A planned move refused a name's first gateway](planned-move-refuses-a-names-first-gateway.md)
+- [An end without the `revoked` list admitted revoked clients](end-without-the-list-admits-revoked-clients.md)
+- [The runbooks did not work for groups, with TLS or under systemd](runbooks-fail-for-the-recommended-deployment.md)
+- [`scree check` passed a key and a certificate that could not work](check-passes-a-useless-key-or-certificate.md)
+- [The status called a member silent that had named its fault](status-calls-a-member-silent.md)
+- [`plan` counted one provider as two Unicode forms](plan-counts-two-unicode-forms.md)
 - [A replaced member admitted a revoked certificate](playbook-gives-a-new-member-no-revocations.md)
 - [`deploy.yml` succeeded with a node that did not run, and started stopped ones](playbook-succeeds-with-a-node-that-does-not-run.md)
 - [A producer hung after an undone withdrawal](producer-hangs-after-an-undone-withdrawal.md)

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_start_goes_on_without_main_and_takes_it_up_once_it_answers` in `tests/test_hung_streams.py`.
 
-**Cost.** One more sync in each of the two folders at such a start. A reload still waits for the volume.
+**Cost.** One more sync in each of the two folders at such a start. A reload [waits at most 10 s](hung-mount-holds-up-a-withdrawal.md) for the volume.
