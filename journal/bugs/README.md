@@ -32,8 +32,8 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | `an_upgrade_ends_a_fork_that_the_endpoint_had_taken` | only a warning, `membership_unproven` |
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | security | [a node that is resumed from a snapshot of its memory repeats itself](memory-snapshot-repeats-serials.md) until its clock is right | **none** that fails | partly mended |
-| security | [a single end without the `revoked` list admits revoked clients](playbook-gives-a-new-member-no-revocations.md) | **none** | members compare their lists; the two ends may have different authorities |
 | security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md), if all who know are silent | `nor_if_they_are_silent_and_it_has_never_stopped` | mended if any of them answers; the rest looks like a move beside a dead relay |
+| security | [an end without the `revoked` list admits revoked clients until it hears the other end](end-without-the-list-admits-revoked-clients.md) | `nor_should_it_admit_them_before_it_has_heard_the_other` | mended once they have a session, if they have the same `client_ca` |
 | security, as a limit | [no forward secrecy](../membership-lineage.md) | **none** | not tried; it needs a fresh exchange in the ends' handshake |
 | security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | **none** | not tried |
 | slow | [memory still grows after 30 minutes of a moving attack, lone stalls reach 0.7 s, and a robbed sender falls behind](../steady-state.md#the-targets) | **none**; `bench/soak` measures it | trace the stalls near 400, 820 and 1,640 s |
@@ -250,6 +250,11 @@ A bug is fixed unless it is [listed above](#open).
 - [A pause of the receiver gave a healthy gateway's command to its standby](paused-receiver-ends-a-lease.md)
 - [A call without a bookmark took another program's message for its own](plain-counts-pass-for-the-callers-own.md)
 - [A planned move refused a name's first gateway](planned-move-refuses-a-names-first-gateway.md)
+- [An end without the `revoked` list admitted revoked clients](end-without-the-list-admits-revoked-clients.md)
+- [The runbooks did not work for groups, with TLS or under systemd](runbooks-fail-for-the-recommended-deployment.md)
+- [`scree check` passed a key and a certificate that could not work](check-passes-a-useless-key-or-certificate.md)
+- [The status called a member silent that had named its fault](status-calls-a-member-silent.md)
+- [`plan` counted one provider as two Unicode forms](plan-counts-two-unicode-forms.md)
 - [A replaced member admitted a revoked certificate](playbook-gives-a-new-member-no-revocations.md)
 - [`deploy.yml` succeeded with a node that did not run, and started stopped ones](playbook-succeeds-with-a-node-that-does-not-run.md)
 - [A producer hung after an undone withdrawal](producer-hangs-after-an-undone-withdrawal.md)

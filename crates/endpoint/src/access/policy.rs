@@ -1,6 +1,7 @@
 //! An endpoint's TLS files, and what it reads from a client's certificate.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -17,6 +18,7 @@ use tokio_rustls::rustls::{CertificateError, RootCertStore, ServerConfig};
 use x509_parser::oid_registry as oids;
 use x509_parser::prelude::{GeneralName, X509Certificate, X509Error};
 
+use super::far_list::Revocations;
 use super::forms;
 use super::revocation::Revoking;
 
@@ -37,6 +39,8 @@ struct Trust {
     anchors: Vec<(CertificateDer<'static>, u64)>,
     /// Serial numbers, and SHA-256 fingerprints for where two authorities have given out the same number.
     revoked: Vec<String>,
+    /// The same, from the far end's list.
+    revoked_afar: Vec<String>,
 }
 
 /// What a client has shown.
@@ -60,7 +64,12 @@ impl Policy {
         let expiries = chain.iter().chain(&authorities).map(|der| Ok(expiry(&parse(der)?))).collect::<Result<_>>()?;
 
         let verifier = verifier_for(authorities.iter())?;
-        let trust = Arc::new(Mutex::new(Trust { authorities, anchors: Vec::new(), revoked: Vec::new() }));
+        let trust = Arc::new(Mutex::new(Trust {
+            authorities,
+            anchors: Vec::new(),
+            revoked: Vec::new(),
+            revoked_afar: Vec::new(),
+        }));
         let shared = trust.clone();
         let refusal = Box::new(move |chain: &[_], now| lock(&shared).refusal(chain, now));
         let mut server = ServerConfig::builder_with_provider(provider())
@@ -104,11 +113,37 @@ impl Policy {
         Ok(())
     }
 
+    /// Those that the endpoint's own certificate is for. None if it has a host name too.
+    pub fn only_addresses(config: &TlsConfig) -> Result<Option<Vec<IpAddr>>> {
+        let chain = read_certificates(&config.certificate)?;
+        let own = parse(chain.first().context("it has no certificate")?)?;
+        let names = own.subject_alternative_name()?.map_or(&[][..], |names| &names.value.general_names);
+        let address = |name: &GeneralName| {
+            let GeneralName::IPAddress(bytes) = *name else { return None };
+            <[u8; 4]>::try_from(bytes).map(IpAddr::from).or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from)).ok()
+        };
+        let has_host_name = names.iter().any(|name| matches!(name, GeneralName::DNSName(_)));
+        Ok((!has_host_name).then(|| names.iter().filter_map(address).collect()))
+    }
+
     /// The same for all policies that have the same `revoked` and `client_ca`, in whatever order and spelling.
     pub(super) fn digest(&self) -> String {
         let trust = lock(&self.trust);
         let authorities = BTreeSet::from_iter(trust.authorities.iter().map(|authority| &authority[..]));
         fingerprint(&scree_base::encode(&(BTreeSet::from_iter(&trust.revoked), authorities)))
+    }
+
+    pub(super) fn revocations(&self) -> Revocations {
+        let trust = lock(&self.trust);
+        let authorities = BTreeSet::from_iter(trust.authorities.iter().map(|authority| &authority[..]));
+        Revocations::new(fingerprint(&scree_base::encode(&authorities)), BTreeSet::from_iter(trust.revoked.clone()))
+    }
+
+    /// In place of those that it was last given.
+    pub(super) fn revoke_too(&self, numbers: &[String]) {
+        let mut trust = lock(&self.trust);
+        trust.revoked_afar = numbers.to_vec();
+        trust.choose_anchors();
     }
 
     /// Adds those entries of the config's list that are well formed.
@@ -129,6 +164,10 @@ fn lock(trust: &Mutex<Trust>) -> MutexGuard<'_, Trust> {
 impl Trust {
     fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
+        self.choose_anchors();
+    }
+
+    fn choose_anchors(&mut self) {
         let unrevoked = self.authorities.iter().filter(|it| !self.is_under_revoked(it, LINE_MAX));
         self.anchors = unrevoked.map(|it| (it.clone(), self.last_second(it, LINE_MAX))).collect();
     }
@@ -174,7 +213,8 @@ impl Trust {
     fn check_unrevoked(&self, certificate: &CertificateDer) -> Result<()> {
         let serial = plain_serial(&parse(certificate)?.raw_serial_as_string())?;
         let mut fingerprints = forms::of(certificate).flat_map(|form| plain_serial(&fingerprint(&form)));
-        let is_listed = self.revoked.contains(&serial) || fingerprints.any(|it| self.revoked.contains(&it));
+        let has = |number: &String| self.revoked.contains(number) || self.revoked_afar.contains(number);
+        let is_listed = has(&serial) || fingerprints.any(|it| has(&it));
         ensure!(!is_listed, "its certificate {serial} is revoked");
         Ok(())
     }
@@ -248,9 +288,10 @@ fn expiry(certificate: &X509Certificate) -> Expiry {
     Expiry { unix_s, what: format!("the TLS certificate {}", certificate.subject()) }
 }
 
-/// Tools differ in case, colons, blanks and leading zeros.
+/// Tools differ in case, colons, blanks and leading zeros. OpenSSL puts a label and `=` first.
 fn plain_serial(serial: &str) -> Result<String> {
-    let digits = serial.replace([':', ' '], "").to_ascii_lowercase();
+    let digits =
+        serial.split_once('=').map_or(serial, |(_, number)| number).replace([':', ' '], "").to_ascii_lowercase();
     let is_hexadecimal = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
     ensure!(is_hexadecimal, "{serial:?} is not a serial number in hexadecimal");
     Ok(digits.trim_start_matches('0').to_owned())
