@@ -123,7 +123,7 @@ impl Member {
 
     fn sound_after(&self, point: Point) -> impl Iterator<Item = Entry> {
         let tail = self.replica.tail();
-        let is_due = self.is_deadlocked() && tail.holds(point);
+        let is_due = self.is_deadlocked() && !self.replica.writes.is_stalled() && tail.holds(point);
         let entries = (point.index + 1..).map_while(move |index| tail.entry(index).filter(|_| is_due));
         entries.take_while(|entry| may_be_given(entry, self.replica.term())).cloned()
     }
