@@ -1,16 +1,19 @@
 """A busy line resets nobody, no byte is delivered late, and nobody waits at a tunnel for ever."""
 
 import ctypes
+import fcntl
 import os
 import select
 import socket
 import struct
 import subprocess
 import sys
+import termios
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import pytest
 import scree
@@ -189,3 +192,21 @@ def test_a_caller_is_served_beside_connections_that_keep_the_line_full_of_comman
         time.sleep(2)
         tunnel.check_service()
     assert not any(chats)
+
+
+def test_a_slow_reader_that_acknowledges_gets_all_from_a_program_that_has_closed(
+    stack: ExitStack, folder: Path
+) -> None:
+    near, far = Tunnel(stack, Sites(stack, folder).start_all()).join()
+    far.sendall(data := os.urandom(400_000))
+    # Its own kernel would drop the rest at the first acknowledgement.
+    eventually(lambda: fcntl.ioctl(far, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+    far.close()
+    got = b""
+    for _ in range(8):
+        got += near.recv(1000)
+        near.sendall(b"ack")
+        time.sleep(1)
+    while len(got) < len(data):
+        got += near.recv(1 << 16) or pytest.fail("it has ended early")
+    assert got == data

@@ -12,7 +12,7 @@ use crate::ages::Ages;
 use crate::budget::Share;
 use crate::clock::Time;
 use crate::frame::{ConnectionId, Part};
-use crate::limits::{CREDIT_BYTES_MIN, SILENCE_MARGIN};
+use crate::limits::{CREDIT_BYTES_MIN, SILENCE_MARGIN, WINDOW_BYTES_MIN};
 use crate::link::Link;
 use crate::outflow::{Flush, Outflow, Piece};
 use crate::socket::{Input, Socket, VANISHED_AFTER};
@@ -211,7 +211,10 @@ impl Connection {
         {
             let unchanged = self.unwanted_since.filter(|(_, taken)| *taken == delivery.acknowledged_bytes);
             let (since, _) = *self.unwanted_since.insert(unchanged.unwrap_or((now, delivery.acknowledged_bytes)));
-            ensure!(now - since <= max_delay, "the far program has gone, and the one here writes but does not read");
+            // A kernel shows that its program reads only in steps of 64 KB or more. A writer that is not held up can wait for one.
+            let may_be_reading = !delivery.is_complete && waiting_bytes < WINDOW_BYTES_MIN;
+            let wait_max = if may_be_reading { max_delay.max(VANISHED_AFTER) } else { max_delay };
+            ensure!(now - since <= wait_max, "the far program has gone, and the one here writes but does not read");
         }
         Ok(())
     }
