@@ -11,13 +11,14 @@ import sys
 import termios
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import pytest
 import scree
-from conftest import PATIENCE_S, PROGRAMS, eventually, start
+from conftest import PATIENCE_S, PROGRAMS, Mesh, eventually, start
 from streams_site import STREAMS, Sites
 from tunnel_site import PATIENT, Tunnel, expect_reset, fill, read_all, write_all
 
@@ -192,6 +193,23 @@ def test_a_caller_is_served_beside_connections_that_keep_the_line_full_of_comman
         time.sleep(2)
         tunnel.check_service()
     assert not any(chats)
+
+
+def test_a_command_behind_many_short_writes_is_not_delivered_late(
+    stack: ExitStack, make_mesh: Callable[..., Mesh]
+) -> None:
+    """The line needs 16 s for the others. They do not compress, and each is short enough for a command."""
+    mesh = make_mesh(streams=STREAMS)
+    tunnel = Tunnel(stack, mesh, "--max-delay", "8")
+    (desk, plant), *pairs = [tunnel.join() for _ in range(251)]
+    mesh.inject("line", nodes=["sender"], mbit_s=0.25)
+    for writer, _ in pairs:
+        writer.sendall(os.urandom(2000))
+    desk.sendall(b"open")
+    with suppress(ConnectionResetError):
+        plant.recv(9)
+    # The command keeps its place. So it is late unless it is given up, or those before it are.
+    expect_reset(pairs[-1][1])
 
 
 def test_a_slow_reader_that_acknowledges_gets_all_from_a_program_that_has_closed(

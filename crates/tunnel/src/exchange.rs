@@ -118,7 +118,10 @@ impl<'a> Exchange<'a> {
 
     /// Once in each [`LOOK_GAP`](crate::limits::LOOK_GAP).
     pub fn look(&mut self) {
-        self.link.look();
+        let max_delay = self.link.max_delay();
+        for id in self.link.overdue() {
+            self.reset(id, anyhow!("it has waited for the line for longer than {max_delay:?}"));
+        }
         let ids = Vec::from_iter(self.connections.keys().copied());
         for &id in &ids {
             let is_queued = self.transfers.contains(&id);
@@ -128,7 +131,6 @@ impl<'a> Exchange<'a> {
             // The news goes first, since this round knows no order.
             self.poller.news().into_iter().chain([id]).for_each(|id| self.attend(id));
         }
-        let max_delay = self.link.max_delay();
         while self.callers.pop_front_if(|caller| caller.since.elapsed() > max_delay).is_some() {
             match self.link.peer {
                 None => tracing::warn!("a connection is reset: no tunnel of this name has answered from the far site"),
@@ -241,6 +243,7 @@ impl<'a> Exchange<'a> {
             if is_transfer && (lined_up > 0 || !is_due) {
                 // One that has commands waiting is attended to when those have left.
                 self.transfers.extend((lined_up == 0).then_some(id));
+                self.link.note_transfer(id);
                 return self.connections.get_mut(&id).into_iter().for_each(Connection::note_queued);
             }
             let share = if is_transfer { Share::Transfers } else { Share::Commands };

@@ -2,7 +2,7 @@
 //!
 //! They are taken from their sockets at once, since a socket does not keep its bytes' order with those of others.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::ages::Ages;
@@ -15,10 +15,18 @@ const SHORT_PARTS_MAX: usize = 512;
 
 pub struct Lineup {
     parts: VecDeque<Waiting>,
-    /// The parts and the bytes that each connection has here.
-    loads: BTreeMap<ConnectionId, (usize, usize)>,
+    loads: BTreeMap<ConnectionId, Load>,
     /// It counts parts in place of bytes.
     ages: Ages,
+}
+
+/// What one connection has here.
+#[derive(Default)]
+struct Load {
+    parts: usize,
+    bytes: usize,
+    /// It has written more than may wait here, so its writer is pushed back.
+    is_transfer: bool,
 }
 
 struct Waiting {
@@ -39,15 +47,15 @@ impl Lineup {
 
     pub fn cost_of(&self, connection: ConnectionId) -> usize {
         let part_cost = if self.parts.len() > SHORT_PARTS_MAX { PIECE_COST } else { 1 };
-        self.loads.get(&connection).map_or(0, |(parts, bytes)| parts * part_cost + bytes)
+        self.loads.get(&connection).map_or(0, |load| load.parts * part_cost + load.bytes)
     }
 
     pub fn push(&mut self, now: Time, connection: ConnectionId, age: Duration, part: Part) {
         if self.is_empty() {
             self.ages = Ages::new(now);
         }
-        let (parts, bytes) = self.loads.entry(connection).or_default();
-        (*parts, *bytes) = (*parts + 1, *bytes + bytes_in(&part));
+        let load = self.loads.entry(connection).or_default();
+        (load.parts, load.bytes) = (load.parts + 1, load.bytes + bytes_in(&part));
         self.parts.push_back(Waiting { connection, part, age, queued_at: now });
     }
 
@@ -58,15 +66,27 @@ impl Lineup {
         }
     }
 
-    /// With its age by now. All of an opening's wait counts, since its caller is served in time or not at all.
+    pub fn note_transfer(&mut self, connection: ConnectionId) {
+        self.loads.get_mut(&connection).into_iter().for_each(|load| load.is_transfer = true);
+    }
+
+    /// Those with a part that is too old already, and would only hold up the others.
+    pub fn overdue(&self, now: Time, max_delay: Duration) -> BTreeSet<ConnectionId> {
+        let is_overdue = |it: &&Waiting| self.is_timed(it) && it.age + (now - it.queued_at) > max_delay;
+        self.parts.iter().filter(is_overdue).map(|it| it.connection).collect()
+    }
+
+    /// With its age by now.
     pub fn pop(&mut self, now: Time) -> Option<(ConnectionId, Duration, Part)> {
+        let is_timed = self.is_timed(self.parts.front()?);
         let Waiting { connection, part, age, queued_at } = self.parts.pop_front()?;
-        match self.loads[&connection] {
-            (1, _) => self.loads.remove(&connection),
-            (parts, bytes) => self.loads.insert(connection, (parts - 1, bytes - bytes_in(&part))),
-        };
+        let load = self.loads.get_mut(&connection).expect("each part is counted");
+        (load.parts, load.bytes) = (load.parts - 1, load.bytes - bytes_in(&part));
+        if load.parts == 0 {
+            self.loads.remove(&connection);
+        }
         let (stalled, waited) = (self.ages.take(now, 1), now - queued_at);
-        Some((connection, age + if matches!(part, Part::Open) { waited } else { stalled.min(waited) }, part))
+        Some((connection, age + if is_timed { waited } else { stalled.min(waited) }, part))
     }
 
     /// Says whether the connection's opening was still here.
@@ -78,8 +98,29 @@ impl Lineup {
         self.parts.retain(|it| it.connection != connection);
         is_unopened
     }
+
+    /// Whether all of its wait counts. Nothing tells a caller, or the writer of a command, that the line is busy.
+    fn is_timed(&self, Waiting { connection, part, .. }: &Waiting) -> bool {
+        matches!(part, Part::Open) || bytes_in(part) > 0 && !self.loads[connection].is_transfer
+    }
 }
 
 fn bytes_in(part: &Part) -> usize {
     if let Part::Bytes(bytes) | Part::Urgent(bytes) = part { bytes.len() } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_line_ages_a_command_and_not_the_start_of_a_transfer() {
+        let (start, now, max_delay) = (Time::from_millis(0), Time::from_millis(6000), Duration::from_secs(5));
+        let mut lineup = Lineup::new(start);
+        [1, 2].into_iter().for_each(|id| lineup.push(start, id, Duration::ZERO, Part::Bytes(vec![0; 8])));
+        lineup.note_transfer(1);
+        (1..=6).for_each(|s| lineup.look(Time::from_millis(s * 1000), max_delay / 4));
+        assert_eq!(lineup.overdue(now, max_delay), [2].into());
+        assert_eq!([(); 2].map(|()| lineup.pop(now).unwrap().1.as_secs()), [0, 6]);
+    }
 }

@@ -1,5 +1,6 @@
 //! The way to the far tunnel, and what is known of it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use scree_api::{Draft, Producer};
@@ -59,12 +60,19 @@ impl<'a> Link<'a> {
         self.budget.stall_min(self.max_delay())
     }
 
+    /// In each turn, with or without news.
     pub fn note_saved(&mut self, through: u64) {
         self.budget.note_saved(Time::now(), through);
+        self.lineup.look(self.worked_at(Time::now()), self.stall_min());
     }
 
-    pub fn look(&mut self) {
-        self.lineup.look(self.worked_at(Time::now()), self.stall_min());
+    /// See [`Lineup::overdue`].
+    pub fn overdue(&self) -> BTreeSet<ConnectionId> {
+        self.lineup.overdue(Time::now(), self.max_delay())
+    }
+
+    pub fn note_transfer(&mut self, connection: ConnectionId) {
+        self.lineup.note_transfer(connection);
     }
 
     /// What that connection has waiting among the commands. It may send nothing else meanwhile.
