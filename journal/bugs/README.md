@@ -257,6 +257,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A member that had lost power stayed unheard behind a gRPC proxy](rebooted-member-stays-unheard.md)
 - [A tunnel cut a slow reader that acknowledged what it read](tunnel-cuts-a-steady-reader.md)
 - [A tunnel delivered a command 16 s late behind other short writes](tunnel-forgives-a-commands-wait.md)
+- [A tunnel resets transfers on a slow line (partly fixed)](tunnel-resets-transfers-on-a-slow-line.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)

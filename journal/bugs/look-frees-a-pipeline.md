@@ -14,7 +14,7 @@ cites the store (`from_store`). `scree confirm` cannot know that of its first li
 | Only a read with a mark ends the bound | The natural look begins at the mark that the status names |
 | Marks prove that their read began before the bound | The look's marks would prove it too |
 
-**Test.** `nor_does_a_pipeline_after_a_look_under_its_name` in `crates/scree/tests/plain/rollbacks.rs`, and the next. [Two tests changed](../changed-tests/look-and-plain-counts.md).
+**Test.** `nor_does_a_pipeline_after_a_look_under_its_name` in `crates/scree/tests/plain/rollbacks.rs`, and the next. [Two tests changed](../changed-tests/look-and-slow-line.md).
 
 **Cost.** A consumer that ends between its first new command and its first confirmation is refused until `scree confirm` is given its mark. So is a plain gRPC reader that reconnects then without `done_through`.
 A plain gRPC client that confirms its store without `from_store` can still end the bound after a look.

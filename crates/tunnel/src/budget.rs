@@ -16,6 +16,9 @@ const BYTES_MAX: usize = 32 << 20;
 const SLACK: Duration = Duration::from_millis(200);
 /// With the commands' share, that makes a queue of a quarter of the greatest delay at most.
 const DELAY_PARTS: u32 = 6;
+/// The least budget on a line where frames usually wait for longer than that part. Any other has [`WINDOW_BYTES_MIN`].
+const SLOW_BYTES_MIN: usize = 2 * COMMAND_BYTES_MAX;
+const RECEIPTS_AVERAGED: u32 = 8;
 /// A turn is at most this part of the budget, so that receipts keep coming.
 const TURNS_MIN: usize = 4;
 
@@ -35,6 +38,8 @@ pub struct Budget {
     round_trip: Duration,
     /// A slow average of how long the first frame of each receipt had been unsaved.
     usual_wait: Duration,
+    /// How many are in that average.
+    receipts: u32,
     receipt_at: Option<Time>,
 }
 
@@ -54,6 +59,7 @@ impl Budget {
             saved: Meter::default(),
             round_trip: Duration::ZERO,
             usual_wait: Duration::ZERO,
+            receipts: 0,
             receipt_at: None,
         }
     }
@@ -80,7 +86,7 @@ impl Budget {
 
     /// A longer wait for a sign of progress is an outage. A line that is slow at all times gets longer.
     pub fn stall_min(&self, max_delay: Duration) -> Duration {
-        (2 * self.usual_wait).min(max_delay / 2).max(stall_min(max_delay))
+        (3 * self.usual_wait).min(max_delay / 2).max(stall_min(max_delay))
     }
 
     pub fn note_sent(&mut self, now: Time, share: Share, bytes: usize) {
@@ -102,14 +108,16 @@ impl Budget {
         }
         if bytes > 0 {
             self.receipt_at = Some(now);
-            self.usual_wait = (7 * self.usual_wait + (now - first_sent_at)) / 8;
+            self.receipts = RECEIPTS_AVERAGED.min(self.receipts + 1);
+            self.usual_wait = ((self.receipts - 1) * self.usual_wait + (now - first_sent_at)) / self.receipts;
             self.saved.note(now, bytes);
         }
     }
 
     fn size(&mut self, now: Time, max_delay: Duration) -> usize {
         let span = (2 * self.round_trip + SLACK).min(max_delay / DELAY_PARTS);
-        self.saved.sum_within(now, span).clamp(WINDOW_BYTES_MIN, BYTES_MAX)
+        let is_slow = self.usual_wait > max_delay / DELAY_PARTS;
+        self.saved.sum_within(now, span).clamp(if is_slow { SLOW_BYTES_MIN } else { WINDOW_BYTES_MIN }, BYTES_MAX)
     }
 }
 
@@ -203,6 +211,14 @@ mod tests {
         line.play(30, 60, 4, false);
         assert!(line.longest_ms < 1250, "{} ms", line.longest_ms);
         assert!(line.budget.stall_min(MAX_DELAY) > Duration::from_millis(1400));
+    }
+
+    #[test]
+    fn a_line_that_is_slow_from_its_first_receipt_gets_little_at_once_and_more_patience() {
+        let (mut budget, now) = (Budget::new(), Time::from_millis(1000));
+        budget.note_sent(Time::from_millis(0), Share::Commands, 40);
+        budget.note_saved(now, 1);
+        assert_eq!((budget.size(now, MAX_DELAY), budget.stall_min(MAX_DELAY)), (SLOW_BYTES_MIN, MAX_DELAY / 2));
     }
 
     #[test]

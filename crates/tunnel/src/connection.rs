@@ -29,6 +29,8 @@ pub struct Connection {
     window: Window,
     /// Why bytes have been left in the socket since the last look.
     hold: Option<Hold>,
+    /// The same before that look.
+    last_hold: Option<Hold>,
     /// `None` once the program takes no more.
     outflow: Option<Outflow>,
     unanswered_since: Option<Time>,
@@ -74,6 +76,7 @@ impl Connection {
             ages: Ages::new(since),
             window,
             hold: None,
+            last_hold: None,
             outflow: Some(Outflow::default()),
             unanswered_since: None,
             unwanted_since: None,
@@ -159,8 +162,11 @@ impl Connection {
 
     /// After an [offer](Connection::offer).
     pub fn send(&mut self, link: &mut Link, share: Share, bytes_max: usize) -> Result<()> {
+        // What has made room has also shown that the way works, so the wait for that is no age.
+        self.hold.max(self.last_hold).into_iter().for_each(|hold| self.note_held(link, hold));
         let Stage::Open(socket) = &self.stage else { return Ok(()) };
-        let room = self.window.room(Time::now());
+        // The window may have shrunk since the offer.
+        let room @ 1.. = self.window.room(Time::now()) else { return Ok(()) };
         let (bytes, is_first_urgent) = socket.read(bytes_max.min(room)).context("cannot read from the program here")?;
         if !bytes.is_empty() {
             self.window.note_sent(bytes.len());
@@ -186,21 +192,18 @@ impl Connection {
     /// Once in each [`LOOK_GAP`](crate::limits::LOOK_GAP). Ages the waiting bytes, and fails if a wait has been too long.
     pub fn look(&mut self, link: &Link, is_queued: bool) -> Result<()> {
         let (now, max_delay) = (Time::now(), link.max_delay());
-        let heard_at = link.peer.as_ref().map_or(self.since, |peer| peer.heard_at.max(self.since));
-        ensure!(now - heard_at < max_delay + SILENCE_MARGIN, "the far tunnel is dead or cut off");
+        ensure!(now - self.heard_at(link) < max_delay + SILENCE_MARGIN, "the far tunnel is dead or cut off");
         let is_unopened = self.far == Far::Dialling && now - self.since > max_delay;
         ensure!(!is_unopened, "the far tunnel has not opened it within {max_delay:?}");
         let Stage::Open(socket) = &self.stage else { return Ok(()) };
 
-        let (waiting_bytes, stall_min) = (socket.waiting_bytes(), link.stall_min());
-        match self.hold.take().or(is_queued.then_some(Hold::Line)) {
+        let (waiting_bytes, delivery) = (socket.waiting_bytes(), socket.delivery());
+        self.last_hold = self.hold.take().or(is_queued.then_some(Hold::Line));
+        match self.last_hold {
             None => self.ages.note_flowing(now, waiting_bytes),
-            Some(Hold::Line) => self.ages.note_held(link.worked_at(now), stall_min, waiting_bytes),
-            Some(Hold::Reader) if self.far == Far::Dialling => {}
-            Some(Hold::Reader) => self.ages.note_held(link.worked_at(now).min(heard_at), stall_min, waiting_bytes),
+            Some(hold) => self.note_held(link, hold),
         }
 
-        let delivery = socket.delivery();
         self.unanswered_since = delivery.is_unanswered.then(|| self.unanswered_since.unwrap_or(now));
         let unanswered_for = self.unanswered_since.map_or(Duration::ZERO, |since| now - since);
         ensure!(unanswered_for <= max_delay.min(VANISHED_AFTER), "the program's machine does not answer");
@@ -217,6 +220,20 @@ impl Connection {
             ensure!(now - since <= wait_max, "the far program has gone, and the one here writes but does not read");
         }
         Ok(())
+    }
+
+    fn note_held(&mut self, link: &Link, hold: Hold) {
+        let Stage::Open(socket) = &self.stage else { return };
+        let worked_at = match hold {
+            Hold::Line => link.worked_at(Time::now()),
+            Hold::Reader if self.far == Far::Dialling => return,
+            Hold::Reader => link.worked_at(Time::now()).min(self.heard_at(link)),
+        };
+        self.ages.note_held(worked_at, link.stall_min(), socket.waiting_bytes());
+    }
+
+    fn heard_at(&self, link: &Link) -> Time {
+        link.peer.as_ref().map_or(self.since, |peer| peer.heard_at.max(self.since))
     }
 
     fn close(&mut self, link: &mut Link) {

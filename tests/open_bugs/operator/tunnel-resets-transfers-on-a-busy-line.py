@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """tunnels.md: if the programs write faster than the line, "the writers are pushed back, and that time does not count".
 
-Trigger: no fault. On a line of 125 kbit/s, four connections each carry a file for 40 s, with the default `--max-delay`.
-With `--kbit 250` it shows only now and then.
+Trigger: no fault. On a line of 80 kbit/s, four connections each carry a file for 40 s, with the default `--max-delay`.
+With `--kbit 125` it shows only now and then.
 Control: the same on a line of 20 Mbit/s.
 Expected: no reset."""
 
@@ -12,7 +12,7 @@ BLOCK, BOTH = os.urandom(1 << 16), "--both-ways" in sys.argv
 
 
 def play():
-    narrow(20000 if CONTROL else option("--kbit", 125), both=True)
+    narrow(20000 if CONTROL else option("--kbit", 80), both=True)
     m, ends, read = start_mesh(), [], [0]
 
     def pump(link):
