@@ -31,3 +31,11 @@ of more saved messages than the term knew when the reader began; an earlier term
 accepted after it began. Only the last goes by clocks. It covers a reader that never reached the earlier term while that went on saving.
 
 A Kafka client brings no stamp. Its connection keeps the first question, so only a client that reconnects asks anew. That is open, and has an expected failure in `tests/test_starts.py`.
+
+No exact mend exists. A receiver that dies just as a question reaches it has the same disk as one that was never asked, and the repeat has the bytes of a new consumer's first question. These were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Store each unanswered question under its `client.id`, and give the next with that id the earlier end | It misses the question above. Any monitor that gives up in an outage would make all consumers with the default id replay the backlog. |
+| Refuse that next question instead | It misses the same, and stops those neighbours. librdkafka asks again by itself, and would skip once the refusal ends. |
+| For 10 s after each start, tell everybody the term's first end | It covers every repeat, and gives every new consumer and monitor a wrong end after each failover. |

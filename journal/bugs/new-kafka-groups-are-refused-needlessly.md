@@ -18,3 +18,6 @@
 
 [A group in `readers`](named-kafka-group-has-two-places.md) needs no `client.id` of its own. Any other with a default one is still refused if it restarts before its first commit, since a neighbour's fetch looks the same.
 `test_any_other_group_goes_on_where_it_began_under_a_default_client_id` in `tests/test_kafka_starts.py` is expected to fail.
+
+A new group is also refused where the stream keeps under a second of messages (`tests/open_bugs/readers/kafka-new-group-is-refused-where-pruning-is-quick.py`). It gathers its members for a second, and what was sent since its first call is pruned by then.
+Beginning it later would bring back [the skip](new-kafka-group-skips-an-outages-backlog.md). Only holding up the pruning would serve it, and any client could then push the log past `keep_bytes`. That was not built.
