@@ -1,20 +1,24 @@
 """A busy line resets nobody, no byte is delivered late, and nobody waits at a tunnel for ever."""
 
 import ctypes
+import fcntl
 import os
 import select
 import socket
 import struct
 import subprocess
 import sys
+import termios
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
 
 import pytest
 import scree
-from conftest import PATIENCE_S, PROGRAMS, eventually, start
+from conftest import PATIENCE_S, PROGRAMS, Mesh, eventually, start
 from streams_site import STREAMS, Sites
 from tunnel_site import PATIENT, Tunnel, expect_reset, fill, read_all, write_all
 
@@ -189,3 +193,38 @@ def test_a_caller_is_served_beside_connections_that_keep_the_line_full_of_comman
         time.sleep(2)
         tunnel.check_service()
     assert not any(chats)
+
+
+def test_a_command_behind_many_short_writes_is_not_delivered_late(
+    stack: ExitStack, make_mesh: Callable[..., Mesh]
+) -> None:
+    """The line needs 16 s for the others. They do not compress, and each is short enough for a command."""
+    mesh = make_mesh(streams=STREAMS)
+    tunnel = Tunnel(stack, mesh, "--max-delay", "8")
+    (desk, plant), *pairs = [tunnel.join() for _ in range(251)]
+    mesh.inject("line", nodes=["sender"], mbit_s=0.25)
+    for writer, _ in pairs:
+        writer.sendall(os.urandom(2000))
+    desk.sendall(b"open")
+    with suppress(ConnectionResetError):
+        plant.recv(9)
+    # The command keeps its place. So it is late unless it is given up, or those before it are.
+    expect_reset(pairs[-1][1])
+
+
+def test_a_slow_reader_that_acknowledges_gets_all_from_a_program_that_has_closed(
+    stack: ExitStack, folder: Path
+) -> None:
+    near, far = Tunnel(stack, Sites(stack, folder).start_all()).join()
+    far.sendall(data := os.urandom(400_000))
+    # Its own kernel would drop the rest at the first acknowledgement.
+    eventually(lambda: fcntl.ioctl(far, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+    far.close()
+    got = b""
+    for _ in range(8):
+        got += near.recv(1000)
+        near.sendall(b"ack")
+        time.sleep(1)
+    while len(got) < len(data):
+        got += near.recv(1 << 16) or pytest.fail("it has ended early")
+    assert got == data

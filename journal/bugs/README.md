@@ -277,6 +277,9 @@ A bug is fixed unless it is [listed above](#open).
 - [Clients stayed at a follower after HAProxy was reloaded](haproxy-reload-strands-clients.md)
 - [Every call to a group bore its first member's name](calls-bear-the-first-members-name.md)
 - [A member that had lost power stayed unheard behind a gRPC proxy](rebooted-member-stays-unheard.md)
+- [A tunnel cut a slow reader that acknowledged what it read](tunnel-cuts-a-steady-reader.md)
+- [A tunnel delivered a command 16 s late behind other short writes](tunnel-forgives-a-commands-wait.md)
+- [A tunnel resets transfers on a slow line (partly fixed)](tunnel-resets-transfers-on-a-slow-line.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
 - [`scree salvage` refused a member's anchor](salvage-refuses-a-members-anchor.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
