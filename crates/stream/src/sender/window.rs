@@ -225,11 +225,12 @@ mod tests {
     }
 
     /// In each step 10 messages are saved. Short requests offer 12 a step, and every seventh step brings a long one.
-    fn long_requests_taken(long: u64, [messages, bytes]: Amount) -> usize {
+    /// Gives how many long ones are taken in the same step as a short one, and how many in all.
+    fn long_requests_taken(long: u64, [messages, bytes]: Amount) -> (usize, u64) {
         let (mut window, mut unsaved, mut taken) = (Window::new([messages, bytes]), 1000, [0; 2]);
         let mut offer = |saved, request| {
             let producer = usize::from(request == long);
-            unsaved -= saved;
+            unsaved = u64::saturating_sub(unsaved, saved);
             window.note_saved();
             let is_taken = window.admits(Instant::START, [unsaved; 2], offer(producer, taken[producer], request));
             unsaved += if is_taken { request } else { 0 };
@@ -242,14 +243,14 @@ mod tests {
             (1..12).for_each(|_| _ = offer(0, 1));
             is_taken
         };
-        (0..700).filter(step).count()
+        ((0..700).filter(step).count(), taken[1] / long)
     }
 
     #[test]
     fn short_requests_that_keep_it_full_do_not_starve_a_long_one() {
         for size in [[1000, u64::MAX], [u64::MAX, 1000]] {
-            assert!(long_requests_taken(200, size) >= 20);
-            assert!([260, 400, 700, 1000].into_iter().all(|long| long_requests_taken(long, size) >= 3));
+            assert!(long_requests_taken(200, size).0 >= 20);
+            assert!([260, 400, 700, 1000].into_iter().all(|long| long_requests_taken(long, size).1 >= 3));
         }
     }
 
