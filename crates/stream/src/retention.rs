@@ -126,11 +126,17 @@ impl Limits {
     }
 }
 
-/// What the receiver keeps beyond its limits, for readers that a catch-up has held.
+/// What an end keeps beyond the limits, for readers that a catch-up has held.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Leeway {
     pub bytes: u64,
     pub seconds: u32,
+}
+
+impl Leeway {
+    pub fn is_any(self) -> bool {
+        self.bytes > 0 || self.seconds > 0
+    }
 }
 
 /// Leave to prune. There is none until this incarnation has found that the two logs agree: until then this folder
@@ -140,7 +146,6 @@ pub struct Consent {
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub receivers_limits: Limits,
-    /// The sender has none, since the limits that it is told include that.
     pub leeway: Leeway,
     /// The receiver has yet to get saved messages from this end, which therefore keeps all that the receiver would.
     pub is_receiver_short: bool,

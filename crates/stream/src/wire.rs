@@ -213,7 +213,7 @@ pub struct Grant {
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub limits: Limits,
-    /// No reader is served. Nothing ages meanwhile.
+    /// No reader is served, or some have yet to have their chance at what those would let go. Nothing ages meanwhile.
     pub holds_pruning: bool,
     pub remark: Remark,
     pub partial: Option<Partial>,

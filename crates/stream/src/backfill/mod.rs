@@ -730,7 +730,9 @@ impl Backfiller {
         let waits_for_disk = self.role == Role::Sender
             && self.group.is_some()
             && self.exchange_with_lack().is_some_and(|exchange| !exchange.deferred.is_empty());
-        let is_receiver_short = self.is_receiver_short || waits_for_disk;
+        // Or what the receiver keeps for its readers would have one copy.
+        let is_held = self.role == Role::Sender && leeway.is_any();
+        let is_receiver_short = self.is_receiver_short || waits_for_disk || is_held;
         self.may_prune
             .then_some(Consent { confirmed, receivers_limits, leeway, is_receiver_short, through })
             .or(self.followers_consent())

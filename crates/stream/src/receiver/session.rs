@@ -338,8 +338,8 @@ impl Receiver {
         let is_ready =
             is_agreed && !self.backfiller.awaits_refusals() && !self.tenure.as_ref().is_some_and(Tenure::is_cold);
         // Not for those that may yet come, since the backfill is longer by all that the sender keeps.
-        let leeway = if self.backfiller.has_delayed_readers() { self.backfiller.leeway } else { Default::default() };
-        let limits = self.backfiller.receivers_limits.eased_by(leeway);
+        let are_readers_waiting = !self.has_reached(|target| target.due) || self.backfiller.has_delayed_readers();
+        let is_restrained = self.backfiller.cleared_through == 0 || self.backfiller.leeway.is_any();
         let output = self.anchoring.state.output.max(self.written);
         let has_caught_up = self.tenure.as_ref().is_some_and(|it| it.has_caught_up)
             || self.target.is_some_and(|target| self.ledger.position() >= target.head);
@@ -373,8 +373,8 @@ impl Receiver {
             echo: Echo { senders: session_state.asked, receivers: self.readers.asked },
             confirmed: self.backfiller.confirmed,
             // A sender whose disk is full prunes although it is held, and by these it would prune for this end too.
-            limits: if self.are_readers_disputed { Default::default() } else { limits },
-            holds_pruning: self.backfiller.cleared_through == 0 && !self.has_reached(|target| target.due)
+            limits: if self.are_readers_disputed { Default::default() } else { self.backfiller.receivers_limits },
+            holds_pruning: is_restrained && are_readers_waiting
                 || !self.can_be_read()
                 || self.is_backfill_cut_off
                 || self.are_readers_disputed,
