@@ -188,7 +188,7 @@ pub const ANCHORED_INCARNATIONS_MAX: usize = 24;
 pub const CLAIMS_MAX: usize = 10_000;
 /// After a start all producers ask whether another sender has taken over, and so many questions go out at once. Later
 /// ones wait for the answer to the last, which bounds how fast clients can raise the count.
-pub const EARLY_QUESTIONS_MAX: u32 = 1024;
+pub const EARLY_QUESTIONS_MAX: u64 = 1024;
 /// A sender that has had a session leaves one that outbids it this long to finish its handshake.
 pub const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
 /// A receiver leaves the sender that it had this long to come back, before it tells readers that another has stopped.

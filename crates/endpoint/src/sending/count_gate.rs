@@ -32,7 +32,7 @@ pub struct CountGate {
 
 #[derive(Default)]
 struct Wait {
-    question: Option<u32>,
+    question: Option<u64>,
     /// The receiver's word may be older than the call's last question, which then takes another.
     is_asked_again: bool,
     gap: Option<Pin<Box<Sleep>>>,
@@ -82,7 +82,7 @@ impl CountGate {
     pub fn poll_answer(
         &mut self,
         context: &mut Context,
-        mut is_confirmed: impl FnMut(&mut Option<u32>) -> bool,
+        mut is_confirmed: impl FnMut(&mut Option<u64>) -> bool,
     ) -> Poll<Answer> {
         while let Some(wait) = self.wait.as_mut().filter(|_| self.withheld.is_some()) {
             if let Some(gap) = &mut wait.gap {

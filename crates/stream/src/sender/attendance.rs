@@ -13,7 +13,7 @@ use crate::limits::{AGE_STEP_MAX, ATTENDANCE_GAP_MIN, ATTENDANCE_ROUND_TRIP};
 #[derive(Default)]
 pub struct Attendance {
     /// The echo's count, and when that was asked.
-    question: Option<(u32, Instant)>,
+    question: Option<(u64, Instant)>,
     /// When the session with this receiver opened, and when that last answered.
     opened_at: Option<Instant>,
     answered_at: Option<Instant>,
@@ -29,7 +29,7 @@ impl Attendance {
     }
 
     /// `asked` is the sender's count in the echo. The first gaps are shorter, so that brief sessions count too.
-    pub fn ask_if_due(&mut self, now: Instant, gap_max: Duration, asked: &mut u32) {
+    pub fn ask_if_due(&mut self, now: Instant, gap_max: Duration, asked: &mut u64) {
         let opened_at = *self.opened_at.get_or_insert(now);
         let last = self.answered_at.unwrap_or(opened_at);
         let gap = (last - opened_at).clamp(ATTENDANCE_GAP_MIN.max(gap_max / 4), gap_max);
@@ -38,15 +38,15 @@ impl Attendance {
         }
     }
 
-    pub fn ask(&mut self, now: Instant, asked: &mut u32) {
+    pub fn ask(&mut self, now: Instant, asked: &mut u64) {
         if self.question.is_none() {
-            *asked = asked.wrapping_add(1);
+            *asked += 1;
             self.question = Some((*asked, now));
         }
     }
 
     /// For each status of the session. After an answer that has taken long, nobody knows when the receiver had left.
-    pub fn handle_status(&mut self, now: Instant, gap_max: Duration, answered: u32, is_serving: bool) {
+    pub fn handle_status(&mut self, now: Instant, gap_max: Duration, answered: u64, is_serving: bool) {
         if let Some((_, asked_at)) = self.question.take_if(|(count, _)| answered >= *count) {
             self.answered_at = Some(now);
             if let Some(since) = self.served_since.take().filter(|_| is_serving && now - asked_at <= AGE_STEP_MAX) {

@@ -8,23 +8,23 @@ use crate::limits::{CLAIMS_MAX, EARLY_QUESTIONS_MAX};
 #[derive(Default)]
 pub struct Claims {
     /// For each, the first of the echo's counts that is asked after it was made.
-    questions: BTreeMap<(ProducerId, u64), u32>,
+    questions: BTreeMap<(ProducerId, u64), u64>,
     /// The last count that the session's receiver has echoed.
-    pub answered: u32,
+    pub answered: u64,
 }
 
 impl Claims {
     /// Until the receiver has shown that this is still its sender. `asked` is the sender's count in the echo.
-    pub fn may_be_true(&mut self, claim: (ProducerId, u64), asked: &mut u32) -> bool {
+    pub fn may_be_true(&mut self, claim: (ProducerId, u64), asked: &mut u64) -> bool {
         if self.questions.len() >= CLAIMS_MAX && !self.questions.contains_key(&claim) {
             self.questions.pop_first();
         }
-        let question = *self.questions.entry(claim).or_insert(asked.wrapping_add(1));
+        let question = *self.questions.entry(claim).or_insert(*asked + 1);
         self.is_open(question, asked)
     }
 
     /// Whether the receiver has yet to echo that count.
-    pub fn is_open(&self, question: u32, asked: &mut u32) -> bool {
+    pub fn is_open(&self, question: u64, asked: &mut u64) -> bool {
         if *asked < question && (self.answered == *asked || *asked < EARLY_QUESTIONS_MAX) {
             *asked = question;
         }
