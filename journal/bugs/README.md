@@ -182,6 +182,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A long request starved at a full window, and so did one whose producer had been away](long-request-starves-in-the-line.md)
 - [Calls held memory that nothing counted, or that they no longer used](calls-leave-memory-behind.md)
 - [The sender's count of questions would have wrapped](questions-wrap-at-32-bits.md)
+- [One tending listed the whole folder, however long the log](listing-a-long-log-holds-the-worker.md)
 - [A producer that retried slowly never got into a full window](slow-retrier-starves-in-the-line.md)
 - [A stall at the end of flooding's turn added to the next turn's](a-stall-outlasts-floodings-turn.md)
 - [`add-stream.yml` stopped halfway at a group that had grown](add-stream-fails-at-a-grown-group.md)

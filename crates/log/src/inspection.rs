@@ -6,7 +6,7 @@ use crate::segment::{Segment, SegmentId};
 use crate::{Cursor, Files, Log, Record, Sought, Span, Writer};
 
 /// Two days at the rated load.
-const LISTED_FILES_MAX: usize = 110_000;
+pub const LISTED_FILES_MAX: usize = 110_000;
 const GLANCED_FILES: usize = 1024;
 
 impl Log {

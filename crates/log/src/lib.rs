@@ -47,6 +47,7 @@ pub use cursor::{Cursor, Sought};
 pub use disk::{Disk, File};
 pub use files::Files;
 pub use folder::Folder;
+pub use inspection::LISTED_FILES_MAX;
 pub use log::Log;
 pub use offcut::{Cut, Offcut};
 pub use open_files::{BadFile, OpenFiles};

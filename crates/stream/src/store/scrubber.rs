@@ -2,7 +2,7 @@
 
 use std::io;
 
-use scree_log::{BadFile, Cursor, Cut, Log, OpenFiles, Span, Spans};
+use scree_log::{BadFile, Cursor, Cut, LISTED_FILES_MAX, Log, OpenFiles, Span, Spans};
 use serde::Serialize;
 
 use crate::limits::{
@@ -29,6 +29,9 @@ pub struct Scrubber {
     until_newest: u32,
     rest: u32,
     until_listing: usize,
+    /// A longer log takes seconds to list. Its files are opened in turn instead, from this position on.
+    listed_files_max: usize,
+    unlisted: u64,
     /// The files from this position on have yet to be opened in this start.
     unopened: Option<u64>,
     /// The last try at them has failed, which is reported as that.
@@ -61,6 +64,8 @@ impl Scrubber {
             until_newest: SCRUB_SMALL_FILES,
             rest: 0,
             until_listing: log.files() / SCRUB_LISTED_FILES,
+            listed_files_max: LISTED_FILES_MAX,
+            unlisted: 1,
             unopened: Some(1),
             is_barred: false,
             is_unsynced: false,
@@ -89,11 +94,13 @@ impl Scrubber {
             self.is_barred = rest.is_err();
             self.unopened = rest?;
         }
-        if self.until_listing == 0 {
+        if self.log.files() > self.listed_files_max {
+            self.unlisted = self.log.check_access(self.unlisted, SCRUB_LISTED_FILES)?.unwrap_or(1);
+        } else if self.until_listing == 0 {
             self.log.notice_missing_files()?;
             self.until_listing = SCRUB_LISTING.max(self.log.files() / SCRUB_LISTED_FILES);
         }
-        self.until_listing -= 1;
+        self.until_listing = self.until_listing.saturating_sub(1);
         self.read_newest()?;
         // Most of what they have is zeros, so they get only a share, and nothing waits for them.
         if let Some(bad) = self.open_files.check(&self.log, SCRUB_BYTES / 2)? {
@@ -224,6 +231,26 @@ mod tests {
         let mut scrubber = Scrubber { unproven_bytes: 0, until_newest: 1, ..start };
         (0..10).for_each(|_| _ = scrubber.scrub(0).unwrap());
         assert!(scrubber.pass.is_some() && !log.damaged().is_empty());
+    }
+
+    /// A listing would find both at once.
+    #[test]
+    fn a_log_that_is_too_long_to_list_is_searched_for_missing_files_in_slices() {
+        let disk = SimDisk::default();
+        let log = Log::open(Arc::new(disk.clone()), 1, [0; 32]).unwrap();
+        let (mut appender, last) = (Appender::background(&log), SCRUB_LISTED_FILES as u64 + 100);
+        for position in 1..=last {
+            appender.append(&[Record { span: Span::new(position, position), body: vec![7; 10].into() }]).unwrap();
+            appender.finish();
+            log.tend().unwrap();
+        }
+        let mut names = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")));
+        names.sort();
+        [&names[10], &names[names.len() - 10]].into_iter().for_each(|name| disk.remove(name).unwrap());
+        let start = Scrubber::new(&log, Spans::default(), 0);
+        let mut scrubber = Scrubber { listed_files_max: 100, until_listing: 0, unopened: None, rest: 10, ..start };
+        let found = [(); 2].map(|()| scrubber.scrub(0).map(|_| log.damaged().positions()).unwrap());
+        assert_eq!(found, [1, 2]);
     }
 
     /// Reading the zeros takes longer than the wait here.
