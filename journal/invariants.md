@@ -7,6 +7,7 @@ The simulators judged only what clients saw. A broken rule showed thousands of s
 ## The design
 
 `Endpoint::check_invariants` panics with the rule as a sentence. Both simulators call it after each step of each process, and the daemon never does.
+But every build checks the few that guard a receipt before each of the receiver's statuses, and those that guard a removal before each tending (`check_receipt`, `check_leave_to_prune`).
 
 | of | where |
 |---|---|

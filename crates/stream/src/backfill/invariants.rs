@@ -4,8 +4,8 @@ use super::{Backfiller, Exchange};
 
 impl Backfiller {
     pub fn check_invariants(&self) {
-        let (held, watermarks) = (&self.inventory.held, self.retention.watermarks);
-        assert!(watermarks.receiver <= watermarks.sender, "the sender needs nothing that the receiver has let go");
+        self.check_leave_to_prune();
+        let held = &self.inventory.held;
         assert!(self.holes.within(held).is_empty(), "what the log holds is no hole");
         assert!(self.unreadable.without(&self.holes).is_empty(), "only a hole is called unreadable");
         if self.has_looked_for_holes {
@@ -16,9 +16,17 @@ impl Backfiller {
                 "a start needs all after the checkpoint"
             );
         }
-        assert!(self.fork.is_none() || !self.may_prune, "nothing is pruned once the logs are found to differ");
-        if let Some(Exchange { is_open, pull, denied, deferred, .. }) = &self.exchange {
+        if let Some(Exchange { is_open, pull, .. }) = &self.exchange {
             assert!(*is_open || pull.is_none(), "nothing is asked for before the logs agree");
+        }
+    }
+
+    /// Every build checks these before each tending, since a crash is better than a wrong removal.
+    pub(super) fn check_leave_to_prune(&self) {
+        let watermarks = self.retention.watermarks;
+        assert!(watermarks.receiver <= watermarks.sender, "the sender needs nothing that the receiver has let go");
+        assert!(self.fork.is_none() || !self.may_prune, "nothing is pruned once the logs are found to differ");
+        if let Some(Exchange { denied, deferred, .. }) = &self.exchange {
             assert!(deferred.without(denied).is_empty(), "what was put off counts as denied, and so is not pruned");
         }
         if self.is_following() {

@@ -681,6 +681,7 @@ impl Backfiller {
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
         self.schedule.take_tending(now).then_some(())?;
+        self.check_leave_to_prune();
         self.note_tending();
         self.comparison.iter_mut().for_each(|comparison| comparison.is_asked = false);
         if let Some(exchange) = &mut self.exchange {

@@ -8,18 +8,19 @@ impl Receiver {
     /// Panics if this crate has a bug. Nothing that a peer, a client or a disk does can break these.
     pub(super) fn check_own_invariants(&self) {
         self.backfiller.check_invariants();
-        self.check_log();
+        self.check_receipt();
+        self.ledger.check_queue();
         self.check_session();
         self.confirmations().keys().for_each(|name| self.check_record(name));
     }
 
-    fn check_log(&self) {
+    /// Every build checks these before each status, since a crash is better than a wrong receipt.
+    pub(super) fn check_receipt(&self) {
         let (ledger, position) = (&self.ledger, self.ledger.position());
         assert!(ledger.readable_through() <= position, "readers see only what is synced");
         let signed = ledger.receipt().map(|receipt| receipt.unverified().mark);
         assert_eq!(signed, ledger.synced().map(|synced| synced.mark), "the receipt is for the end of what is synced");
         assert!(ledger.trusted().is_none_or(|it| it.mark.position <= position), "no checkpoint is ahead of the log");
-        ledger.check_queue();
     }
 
     fn check_session(&self) {
