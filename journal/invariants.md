@@ -41,3 +41,8 @@ The first and third are new in `testing/trial/planted`. The checks also found [a
 computed the first two anew at each commit, so invariants assert that the anchor still bears the stage out. Thirty seeds of single ends and thirty of groups gave the same tally of all events before and after.
 
 `is_far_anchored` and `is_hiding` stay flags. The receiver's statuses move them, independently of the stage.
+
+## A good status lets either disk go
+
+Each time that both statuses of two single ends turn good in a storm, `Nemesis::check_removals` opens a copy of each log. Its batches must lead from what that end has pruned to the last receipt.
+Rot that no process has come upon is exempt. It starts no endpoint on the copy, and groups have no such check yet.

@@ -26,7 +26,7 @@ Three independent tests took the core, the clients and the operator's tools, and
 
 - `bench/tunnel` on the new tunnel. The README's figures of 30 s are those of 0.6.0.
 - The runbooks as tests, with groups, TLS and systemd. Five scripts in `tests/open_bugs/user` show their gaps.
-- The simulator's check before a disk is removed, the invariants in release builds, and drills with further streams.
+- The simulator's check before a member's disk is removed, and drills with further streams.
 - Most stories about a full disk still run without parity, which is not the default.
 - The drills `site-lost` and `twins-reinstated` were changed and not played. Nor was `tests/rehearse`.
 - Nobody else has attacked the last fixes: those to backfilled messages' age, expiring checksums, repeats at a member that was down, a stream beside a dead link, a restored group's own members, the tunnel's lineup, and a shared reader after a rollback.

@@ -228,6 +228,11 @@ impl<E: Role> Host<E> {
 }
 
 impl<E: Endpoint> Process<E> {
+    /// Its report then lags behind its disk.
+    pub(crate) fn has_unheard_chore(&self) -> bool {
+        self.workers.iter().any(|it| matches!(it, (Worker::Background, Stage::Finished(_))))
+    }
+
     fn take_inputs(&mut self, now: Instant) {
         for parcel in std::mem::take(&mut self.inbox) {
             match parcel {

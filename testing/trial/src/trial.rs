@@ -45,6 +45,7 @@ fn storm(world: &mut World, nemesis: &mut Nemesis, violence: f64) -> Result<(), 
         }
         world.step()?;
         expiry.check(world)?;
+        nemesis.check_removals(world)?;
     }
     Ok(())
 }

@@ -26,6 +26,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "clones fenced",
         "clones refused",
         "disks emptied",
+        "disks found removable",
         "disks rolled back",
         "empty folders mistaken",
         "foreign folders mistaken",

@@ -5,12 +5,37 @@ use std::sync::Arc;
 use scree_log::{Cursor, Disk, Log, SimDisk, Span, Spans};
 use scree_stream::{Batch, Horizon, Machine, Mark, Report, Seated, Store};
 
-use crate::{Host, Role};
+use super::Nemesis;
+use crate::clients::{Violation, require};
+use crate::{Host, Process, Role, World};
 
 /// The small files that an endpoint keeps twice.
 const REGISTERS: [&str; 9] =
     ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages", "ties.proven"];
 const MEMBERS_REGISTERS: [&str; 7] = ["raft", "snapshot", "retention", "floor", "alarms", "ages", "ties.proven"];
+
+impl Nemesis {
+    /// To be called after each step. Once both statuses have turned good, either disk may go: a copy of the other must lead
+    /// from what that end has pruned to the last receipt.
+    pub fn check_removals(&mut self, world: &mut World) -> Result<(), Violation> {
+        let is_healthy = world.sites.len() == 1 && world.standby.is_none() && world.is_healthy();
+        self.has_tried_removals &= is_healthy;
+        let may_have_pruned = world.sites[0].host.process.iter().any(Process::has_unheard_chore)
+            || world.receiver.process.iter().any(Process::has_unheard_chore);
+        if !is_healthy || self.has_tried_removals || self.has_hidden_rot || may_have_pruned {
+            return Ok(());
+        }
+        self.has_tried_removals = true;
+        let Some(receipt) = world.receiver_status().and_then(|status| status.grant?.receipt) else { return Ok(()) };
+        let disks = [("sender", &world.sites[0].host.disk), ("receiver", &world.receiver.disk)];
+        for ((end, disk), report) in disks.into_iter().zip(world.reports().into_iter().flatten()) {
+            let is_whole = has_chain(&log_of(disk), report.pruned_through, receipt.unverified().mark);
+            require!(is_whole, "one copy under a good status", "the {end}'s disk lacks saved messages: {report:#?}");
+        }
+        world.tally.note("disks found removable");
+        Ok(())
+    }
+}
 
 /// Its disk hides no damage that it has yet to come upon. `signed` is the receiver's mark.
 pub fn is_intact<E: Role>(host: &Host<E>, signed: Mark) -> bool {

@@ -34,6 +34,10 @@ pub struct Nemesis {
     impaired: Option<End>,
     /// Whether a disk has ever rotted or lost a file. Without that, no report of damage is true.
     has_damaged: bool,
+    /// A disk has rot that no process need have come upon yet.
+    has_hidden_rot: bool,
+    /// Since both statuses last turned good.
+    has_tried_removals: bool,
     /// But for these, which a folder lacked when a sender was put on it.
     restored_gaps: Spans,
     /// The impaired end has had a second machine, or another anchor. Only that may need an operator's word.
@@ -169,7 +173,9 @@ impl Nemesis {
     fn rot(&mut self, world: &mut World, end: End, site: usize) -> Option<Event> {
         let disk = disk_of(world, end, site);
         let name = disk.list().ok()?.choose(&mut world.dice).filter(|_| self.impaired.is_none())?.clone();
-        rot(&disk, &name, &mut world.dice).inspect(|_| (self.impaired, self.has_damaged) = (Some(end), true))
+        let event = rot(&disk, &name, &mut world.dice)?;
+        (self.impaired, self.has_damaged, self.has_hidden_rot) = (Some(end), true, true);
+        Some(event)
     }
 
     fn clone_sender(&mut self, world: &mut World) -> Option<Event> {

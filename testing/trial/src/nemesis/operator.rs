@@ -44,6 +44,7 @@ impl Nemesis {
             && (world.reports().into_iter().flatten().any(|it| it.refuses_plain_clients) || !is_whole(world));
         if self.impaired.is_some() && is_whole(world) {
             (self.impaired, self.is_leaving_ambush, self.restored_gaps) = (None, false, Spans::default());
+            self.has_hidden_rot = false;
             self.has_changed_machines = false;
             world.tally.note("recoveries completed");
         }
