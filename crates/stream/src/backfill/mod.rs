@@ -681,6 +681,7 @@ impl Backfiller {
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
         self.schedule.take_tending(now).then_some(())?;
+        self.check_leave_to_prune();
         self.note_tending();
         self.comparison.iter_mut().for_each(|comparison| comparison.is_asked = false);
         if let Some(exchange) = &mut self.exchange {
@@ -730,7 +731,9 @@ impl Backfiller {
         let waits_for_disk = self.role == Role::Sender
             && self.group.is_some()
             && self.exchange_with_lack().is_some_and(|exchange| !exchange.deferred.is_empty());
-        let is_receiver_short = self.is_receiver_short || waits_for_disk;
+        // Or what the receiver keeps for its readers would have one copy.
+        let is_held = self.role == Role::Sender && leeway.is_any();
+        let is_receiver_short = self.is_receiver_short || waits_for_disk || is_held;
         self.may_prune
             .then_some(Consent { confirmed, receivers_limits, leeway, is_receiver_short, through })
             .or(self.followers_consent())
