@@ -129,14 +129,17 @@ def test_a_stream_comes_and_goes_and_outlasts_the_root_key(desk):  # noqa: F811
 def test_a_group_goes_on_without_a_member_and_both_ends_are_restored(desk):  # noqa: F811
     operator, clients = deploy(desk, TWO_RELAYS)
     senders = [operator.machines[address] for address in SENDERS]
-    for machine in senders:
-        machine.must("systemctl kill --signal STOP scree-endpoint@sender")
-    for machine in senders:
-        machine.must(
-            "systemctl stop --no-block scree-endpoint@sender; systemctl kill -s KILL scree-endpoint@sender || :"
-        )
+    # So the absent member has commands that the others lack.
+    clients.try_through("sender.2")
     for machine in senders[:2]:
-        machine.must("systemctl stop scree-endpoint@sender; systemctl start scree-endpoint@sender")
+        machine.must("systemctl kill --signal STOP scree-endpoint@sender")
+    operator.await_status("10.0.0.3:7422", "CRITICAL")
+    for machine in senders:
+        machine.must("""mkdir -p /run/systemd/system/scree-endpoint@.service.d; cd $_
+            echo '[Service]\nKillSignal=SIGKILL' > crash.conf; systemctl daemon-reload
+            systemctl stop scree-endpoint@sender; rm crash.conf; systemctl daemon-reload""")
+    for machine in senders[:2]:
+        machine.must("systemctl start scree-endpoint@sender")
     operator.await_status("$SENDERS", r"waits for sender\.2,.*scree group excuse")
     operator.follow("A group that waits")
     clients.flow()
@@ -148,6 +151,7 @@ def test_a_group_goes_on_without_a_member_and_both_ends_are_restored(desk):  # n
     operator.follow("Backups")
     operator.must(f"echo taken back | scree send --to $SEND_TO --label load {certificate_of('load')}")
     eventually(lambda: len(clients.done()) > len(clients.sent))
+    operator.await_status("$RECEIVERS", "scada is 0 messages")
     operator.must("well $SENDERS")
     restore_both_ends(operator)
     stop = operator.await_status("$SENDERS", r"--stop (\w+)")[1]
