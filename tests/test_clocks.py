@@ -57,9 +57,9 @@ def test_a_sender_whose_clock_is_ahead_takes_a_valid_certificate(
     assert not status.stderr
 
 
-@pytest.mark.parametrize("node", ["sender", "r0", "receiver"])
+@pytest.mark.parametrize(("node", "edit"), [("sender", ""), ("r0", ""), ("receiver", ""), ("receiver", "\nmistake =")])
 def test_a_node_whose_clock_leaps_as_after_a_snapshot_starts_again_but_not_at_every_leap(
-    stack: ExitStack, folder: Path, monkeypatch: pytest.MonkeyPatch, node: str
+    stack: ExitStack, folder: Path, monkeypatch: pytest.MonkeyPatch, node: str, edit: str
 ) -> None:
     mesh, clock, leaps = PlainMesh(folder), folder / "clock.so", folder / "leaps"
     subprocess.run(["cc", "-shared", "-fPIC", f'-DLEAPS="{leaps}"', "-xc", "-", "-o", clock], input=LEAPING, check=True)
@@ -82,4 +82,6 @@ def test_a_node_whose_clock_leaps_as_after_a_snapshot_starts_again_but_not_at_ev
 
     for minutes, due_starts in enumerate([1, 2, 2]):
         send_after(minutes, due_starts)
+        with mesh.path(node, "config.toml").open("a") as config:
+            config.write(edit)
     assert run_scree("read", "--at", mesh.receiver_api).stdout == "0\n1\n2\n"

@@ -260,6 +260,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A silent member held up the readers of a group that had started without the sender](silent-member-holds-up-readers.md)
 - [Stopping a gateway killed the daemons that its commands had started](stop-kills-daemons.md)
 - [A stopped helper gave a command to two gateways](stopped-helper-ends-a-lease.md)
+- [A step of the clock ended a node whose config was being edited](clock-step-kills-a-node-whose-config-is-being-edited.md)
 - [A stopped stream aged, and was pruned unread](stopped-stream-ages-and-is-pruned-unread.md)
 - [A further stream aged while its site had no leader](stream-ages-while-its-site-has-no-leader.md)
 - [A stream's secret could be open to all users](stream-file-open-to-all.md)

@@ -11,7 +11,7 @@ use scree_base::NodeId;
 use scree_stream::{Declaration, Role, STREAMS_MAX, Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::{KafkaConfig, StreamConfig, address, input, layout};
+use crate::{KafkaConfig, StreamConfig, address, input, layout, running_config};
 
 /// A smaller number is meant in another unit. A larger one fills the disk, since segments are written in advance.
 const SEGMENT_BYTES: RangeInclusive<u64> = 1 << 10..=4 << 30;
@@ -99,12 +99,19 @@ impl Config {
     }
 
     pub fn load(path: &Path) -> Result<Config> {
-        let text = input::CONFIG.read_text(path)?;
-        let broken = || format!("the config {} is broken", path.display());
-        let mut config = Config::parse(&text).with_context(broken)?;
+        Config::read(path)?.placed_at(path)
+    }
+
+    /// With its paths as they are written.
+    pub(crate) fn read(path: &Path) -> Result<Config> {
+        Config::parse(&input::CONFIG.read_text(path)?).with_context(|| broken(path))
+    }
+
+    pub(crate) fn placed_at(self, path: &Path) -> Result<Config> {
+        let mut config = self;
         let of_endpoint = config.endpoint.iter_mut().flat_map(EndpointConfig::paths);
         for file in [&mut config.key, &mut config.charter, &mut config.root_key].into_iter().chain(of_endpoint) {
-            input::check_path(file).with_context(broken)?;
+            input::check_path(file).with_context(|| broken(path))?;
             *file = path.with_file_name(&file);
         }
         if let Some(EndpointConfig { data, anchor: Some(anchor), .. }) = &config.endpoint {
@@ -129,21 +136,17 @@ impl Config {
 
     /// Reads its file again. If that is broken, all stays as it was, but for whatever more it can be seen to revoke.
     pub fn reload(&mut self) -> Result<()> {
-        let error = match Config::load(&self.path) {
-            Ok(config) => {
-                *self = config;
-                return Ok(());
-            }
-            Err(error) => error,
-        };
-        let text = input::CONFIG.read_text(&self.path).unwrap_or_default();
+        running_config::reload(self)
+    }
+
+    pub(crate) fn add_revocations_in(&mut self, broken: &Path) {
+        let text = input::CONFIG.read_text(broken).unwrap_or_default();
         let (table, _errors) = toml::de::DeTable::parse_recoverable(&text);
         let listed = table.get_ref().get("endpoint").and_then(|it| it.get_ref().get("tls")?.get_ref().get("revoked"));
         let serials = listed.and_then(|it| it.get_ref().as_array()).into_iter().flat_map(|it| it.iter());
         if let Some(tls) = self.endpoint.as_mut().and_then(|endpoint| endpoint.tls.as_mut()) {
             tls.revoked.extend(serials.filter_map(|it| it.get_ref().as_str()).map(str::to_owned));
         }
-        Err(error)
     }
 
     /// The settings that differ from those of `running` and that a reload leaves as they were.
@@ -197,6 +200,10 @@ impl Config {
         let check = |(node, &at)| address::check_dialable(at).with_context(|| format!("{node} under [neighbours]"));
         self.neighbours.iter().try_for_each(check)
     }
+}
+
+fn broken(path: &Path) -> String {
+    format!("the config {} is broken", path.display())
 }
 
 impl EndpointConfig {

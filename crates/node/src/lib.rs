@@ -35,6 +35,7 @@ pub mod publisher;
 pub mod reload;
 pub mod reload_answer;
 mod roll_call;
+pub mod running_config;
 mod site_streams;
 mod standing;
 mod streams_config;

@@ -75,7 +75,7 @@ impl Node {
 
     fn prepare(&self, fits: impl Fn(NodeId) -> bool) -> Result<Config> {
         scree_node::process::prepare()?;
-        let config = Config::load(&self.config)?;
+        let config = scree_node::running_config::load(&self.config)?;
         ensure!(
             fits(config.node),
             "{} is the config of {}, which this command does not run",
