@@ -255,6 +255,7 @@ A bug is fixed unless it is [listed above](#open).
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)
 - [`scree send` renewed deadlines behind a backlog](send-renews-deadlines-behind-a-backlog.md)
+- [A sender group forgot a receiver's farewell with its leader](sender-group-forgets-a-farewell.md)
 - [Messages that only the receiver kept passed for redundant](single-copy-passes-for-redundant.md)
 - [The status hid how long ago the log was last read](status-hides-an-old-scan.md)
 - [A silent member held up the readers of a group that had started without the sender](silent-member-holds-up-readers.md)

@@ -77,13 +77,26 @@ impl Backfiller {
     /// At the sender.
     pub fn handle_receivers_confirmations(&mut self, body: &Bytes) -> Result<(), Broken> {
         self.retention.confirmations = decode(body).map_err(|_| Broken)?;
-        self.exchange.iter_mut().for_each(|exchange| exchange.owes_confirmations = true);
+        let is_farewell = self.farewell_entry().is_some();
+        is_farewell.then(|| self.schedule.hurry());
+        self.exchange.iter_mut().for_each(|it| (it.owes_confirmations, it.has_heard_farewell) = (true, is_farewell));
         Ok(())
+    }
+
+    fn farewell_entry(&self) -> Option<&String> {
+        self.retention.confirmations.keys().find(|entry| entry.starts_with(FAREWELL))
+    }
+
+    /// Its receiver will not say it again, and any member that runs may lead next.
+    fn does_a_peer_lack_farewell(&self) -> bool {
+        let group = self.group.as_ref().filter(|_| self.exchange.as_ref().is_some_and(|it| it.has_heard_farewell));
+        group.is_some_and(|group| self.farewell_entry().is_some_and(|entry| !group.peers.do_all_list(entry)))
     }
 
     /// At the sender.
     pub fn answer_confirmations(&mut self, outbox: &mut Outbox) {
-        if let Some(exchange) = self.exchange.as_mut().filter(|it| it.is_open && it.owes_confirmations) {
+        let may_answer = !self.does_a_peer_lack_farewell();
+        if let Some(exchange) = self.exchange.as_mut().filter(|it| it.is_open && it.owes_confirmations && may_answer) {
             exchange.owes_confirmations = false;
             outbox.send(exchange.session, Kind::Confirmations, encode(&self.retention.confirmations).into(), 0);
         }

@@ -371,6 +371,12 @@ impl Peers {
         self.peers.values().any(|peer| peer.incarnation.is_some() && peer.stock.is_none())
     }
 
+    /// Whether each peer that runs has this entry among its confirmations.
+    pub fn do_all_list(&self, entry: &str) -> bool {
+        let mut running = self.peers.values().filter(|peer| peer.incarnation.is_some());
+        running.all(|peer| peer.stock.as_ref().is_some_and(|stock| stock.confirmations.contains_key(entry)))
+    }
+
     pub fn unreadable(&self) -> impl Iterator<Item = Span> {
         self.listed(|stock| &stock.unreadable)
     }

@@ -5,6 +5,7 @@ use std::fs;
 use itertools::Itertools;
 
 use super::site::{OLD_MESSAGES, RELAYS, Site, above};
+use crate::groups::SENDERS;
 use crate::mesh::{Process, lines, wait_until};
 
 const ENDS: [[&str; 5]; 2] = [
@@ -83,6 +84,30 @@ fn so_it_does_on_a_backup_that_its_anchor_has_left_behind_and_keeps_what_only_th
     site.await_words(&end[..3], "`scree salvage --submit`");
     site.mesh.succeed(&format!("salvage --config sender/config.toml --submit {}", site.mesh.at(&end[..3])), "");
     assert_eq!(site.mesh.succeed(&format!("read --from {}", 2 * OLD_MESSAGES + 1), ""), "later\nunsaved\n");
+}
+
+#[test]
+fn a_gateway_goes_on_after_a_planned_move_although_the_senders_leader_dies_just_after_the_farewell() {
+    let mut site = prepare(1);
+    site.mesh.configure("receiver", |it| it.endpoint.as_mut().unwrap().stream.readers = vec!["desk".into()]);
+    site.start();
+    add_two(&mut site, ENDS[0], 1);
+    let gateway = "read --as desk --exclusive --marks --exec sed -u s/[[:space:]].*//";
+    site.mesh.succeed(gateway, "");
+    site.mesh.succeed(&format!("send --to {}", SENDERS.map(|it| site.mesh.api(it)).iter().join(",")), "next\n");
+    let [leader, ..] = site.mesh.await_whole(SENDERS);
+    site.stop("receiver");
+    site.mesh.kill(leader);
+
+    site.mesh.start(leader);
+    site.empty("receiver");
+    fs::remove_dir_all(site.mesh.path("receiver/config.anchor")).unwrap();
+    site.sign(&format!("replace receiver --key {}", site.mesh.make_key("receiver")));
+    site.bring_charter("receiver", "receiver");
+    site.mesh.start("receiver");
+    site.mesh.succeed(&format!("publish office/membership --force --wait 60 {}", site.mesh.at(&SENDERS)), "");
+    wait_until("it has caught up", || site.mesh.status("receiver")["state"] == "running");
+    site.mesh.succeed(gateway, "");
 }
 
 #[test]
