@@ -264,6 +264,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A step of the clock ended a node whose config was being edited](clock-step-kills-a-node-whose-config-is-being-edited.md)
 - [A stopped stream aged, and was pruned unread](stopped-stream-ages-and-is-pruned-unread.md)
 - [A further stream aged while its site had no leader](stream-ages-while-its-site-has-no-leader.md)
+- [Overloaded streams made a group change its leaders again and again](overload-changes-the-leaders.md)
 - [A stream's secret could be open to all users](stream-file-open-to-all.md)
 - [A stream that opened late took another path](stream-that-opens-late-takes-another-path.md)
 - [A stream without a majority kept a broken leader in place](stream-without-a-majority-pins-a-broken-leader.md)

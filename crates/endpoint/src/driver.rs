@@ -28,6 +28,8 @@ pub trait Driven: Send + 'static {
     /// See [`MeshEndpoint::packet_gap`]. Only the sender goes by it.
     fn set_packet_gap(&mut self, _gap: Duration) {}
 
+    fn before_timeout(&mut self, _now: Instant) {}
+
     /// Passes on to clients and to the other members what has changed.
     fn publish(&mut self, now: Instant);
 
@@ -238,6 +240,7 @@ impl<R: Driven> Driver<R> {
                 role.set_packet_gap(Duration::from_micros(self.packet_gap_us.load(Ordering::Relaxed)));
                 events.into_iter().for_each(|event| event.feed(role.machine(), now));
                 if role.machine().poll_timeout().is_some_and(|deadline| deadline <= now) {
+                    role.before_timeout(now);
                     role.machine().handle_timeout(now);
                 }
             });

@@ -1,5 +1,6 @@
 //! All streams of a site, in either role.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
@@ -35,6 +36,8 @@ pub struct Hosted {
     /// The slot of each of the carrier's numbers.
     numbered: Vec<usize>,
     pub known: Arc<KnownStreams>,
+    /// Of the items that the mesh has brought any stream.
+    pub received_bytes: AtomicU64,
     /// Whether this machine has the site's way into the mesh. In a group that is the leader of `main`.
     leads_site: watch::Sender<bool>,
     /// Locked while a stream is told of it, so that one that opens meanwhile misses nothing.
@@ -173,8 +176,14 @@ impl Hosted {
             slots.push(slot);
         }
         let standing = Standing { identity: identity.clone(), roster: None, is_retired: false, is_fenced: false };
-        let hosted =
-            Hosted { slots, numbered, known, leads_site: watch::Sender::new(false), standing: standing.into() };
+        let hosted = Hosted {
+            slots,
+            numbered,
+            known,
+            received_bytes: 0.into(),
+            leads_site: watch::Sender::new(false),
+            standing: standing.into(),
+        };
         Ok((hosted, carrier, planned))
     }
 
@@ -273,6 +282,8 @@ impl Hosted {
         if number == 0 {
             self.known.set_far_count(carrier.far_streams());
         }
+        let bytes = inputs.iter().map(|input| if let Input::Item(item) = input { item.len() as u64 } else { 0 });
+        self.received_bytes.fetch_add(bytes.sum(), Relaxed);
         let slot = &self.slots[self.numbered[number]];
         // It may be admitted between the two looks, but not while that is locked.
         let mut missed = slot.open.get().is_none().then(|| slot.missed_status());

@@ -29,6 +29,8 @@ pub struct Leadership<E> {
     pub peers: Option<Arc<Peers>>,
     /// Of the roster that `peers` go by.
     roster_serial: Option<u64>,
+    /// By seat, as the member last knew them.
+    signs_of_life: Vec<u64>,
     lead: watch::Sender<Lead>,
     /// Oldest first. They are dropped at the end of the term, which a leader without a majority soon reaches.
     reads: VecDeque<(ReadIndex, oneshot::Sender<()>)>,
@@ -60,6 +62,7 @@ impl<E: Machine> Leadership<E> {
             node,
             peers,
             roster_serial: None,
+            signs_of_life: Vec::new(),
             lead,
             reads: VecDeque::new(),
         }
@@ -125,6 +128,21 @@ impl<E: Machine> Leadership<E> {
         let now = Lead { is_running, is_admitted, ..*self.lead.borrow() };
         self.lead.send_if_modified(|lead| std::mem::replace(lead, now) != now);
         report
+    }
+
+    /// Precedes each timeout.
+    pub fn pass_on_signs_of_life(&mut self, now: scree_base::Instant) {
+        let Some((peers, member)) = self.peers.as_ref().zip(self.seated.member()) else { return };
+        let seats = &member.roster().seats;
+        self.signs_of_life.resize(seats.len(), 0);
+        let counts =
+            seats.iter().zip(&mut self.signs_of_life).map(|(it, known)| (it.key, peers.signs_of_life(&it.key), known));
+        let alive = Vec::from_iter(
+            counts.filter_map(|(key, count, known)| (count > std::mem::replace(known, count)).then_some(key)),
+        );
+        if !alive.is_empty() {
+            self.seated.with_member(now, |member| alive.iter().for_each(|key| member.handle_sign_of_life(key)));
+        }
     }
 
     /// Tells peers and calls what has changed. Returns whether the term has.

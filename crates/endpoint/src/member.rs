@@ -4,6 +4,7 @@
 //! whichever members have won them, and makes way if another member could serve more of them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -241,10 +242,10 @@ impl<R: Role> Parts<R> {
                 mesh_endpoint.try_lines(now, &lacked);
                 let lead = (is_of_main && mesh_endpoint.is_leading())
                     .then(|| (mesh_endpoint.export_routes(now), mesh_endpoint.silence(now)));
-                reply.send((mesh_endpoint.lines_heard(now), lead)).ok();
+                reply.send((mesh_endpoint.lines_heard(now), lead, mesh_endpoint.delivered_bytes())).ok();
             });
-            let (lines, lead) = answer.await.unwrap_or_default();
-            crawl.review(GOSSIP_GAP, self.late_position());
+            let (lines, lead, sent_bytes) = answer.await.unwrap_or_default();
+            crawl.review(GOSSIP_GAP, self.late_position(), sent_bytes + self.hosted.received_bytes.load(Relaxed));
             let ability = if is_of_main { self.hosted.ability() } else { 0 };
             self.watch.set_way(lines.clone(), crawl.rate(), ability);
             let (profile, fitness) = (self.watch.own_profile(), self.watch.fitness());

@@ -44,6 +44,8 @@ struct Shared {
     socket: TcpListener,
     tls: Arc<Tls>,
     table: Mutex<Table>,
+    /// By key, over all logs.
+    live_frames: Mutex<BTreeMap<[u8; 32], u64>>,
 }
 
 #[derive(Default)]
@@ -69,8 +71,8 @@ struct Wire<'a>(BufReader<&'a TcpStream>);
 
 impl Listener {
     pub fn start(socket: TcpListener, tls: Arc<Tls>) -> io::Result<Listener> {
-        let shared =
-            Arc::new(Shared { has_met_other_version: AtomicBool::new(false), socket, tls, table: Mutex::default() });
+        let (has_met_other_version, table, live_frames) = Default::default();
+        let shared = Arc::new(Shared { has_met_other_version, socket, tls, table, live_frames });
         let accepting = shared.clone();
         let thread = thread::Builder::new().name("group-listen".into()).spawn(move || accepting.accept_all())?;
         Ok(Listener { shared, thread: Some(thread) })
@@ -85,6 +87,10 @@ impl Listener {
         let mut table = self.shared.table();
         table.callers.retain(|caller| caller.identity.is_none_or(|(key, its, _)| its != log || keys.contains(&key)));
         table.logs.entry(log).and_modify(|log| log.keys = keys);
+    }
+
+    pub fn live_frames_from(&self, key: &PublicKey) -> u64 {
+        self.shared.live_frames().get(&key.0).copied().unwrap_or(0)
     }
 
     pub fn close(&self, log: LogId) {
@@ -134,6 +140,10 @@ impl Table {
 impl Shared {
     fn table(&self) -> MutexGuard<'_, Table> {
         self.table.lock().expect("no thread panics while it holds the table")
+    }
+
+    fn live_frames(&self) -> MutexGuard<'_, BTreeMap<[u8; 32], u64>> {
+        self.live_frames.lock().expect("no thread panics while it counts")
     }
 
     fn accept_all(self: Arc<Shared>) {
@@ -204,6 +214,9 @@ impl Shared {
                 if (&mut stream).take(part as u64).read_to_end(&mut frame)? < part {
                     return Err(ErrorKind::UnexpectedEof.into());
                 }
+            }
+            if channel == Channel::Live {
+                *self.live_frames().entry(key.0).or_default() += 1;
             }
             let arrival = if channel == Channel::Gossip { Arrival::Gossip } else { Arrival::Frame };
             deliver(arrival(key, frame.into()));

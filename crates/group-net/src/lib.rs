@@ -74,6 +74,11 @@ impl Hub {
         let listener = Listener::start(socket, tls.clone())?.into();
         Ok(Hub { key: key.public().signing, address, tls, listener })
     }
+
+    /// Rises with each frame of the live lane, in any log. See [`scree_group::Member::handle_sign_of_life`].
+    pub fn signs_of_life(&self, peer: &PublicKey) -> u64 {
+        self.listener.live_frames_from(peer)
+    }
 }
 
 impl Drop for Transport {

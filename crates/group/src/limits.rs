@@ -23,6 +23,8 @@ pub const ELECTION_TICKS: Range<u64> = 15..30;
 pub const ELECTION_DOUBLINGS_MAX: u32 = 4;
 /// A peer counts as gone after this, and a leader without a majority steps down.
 pub const SILENCE_TICKS: u64 = 30;
+/// One that is heard on other connections is only short of time for this log, unless that lasts so long.
+pub const STARVATION_TICKS: u64 = 300;
 /// A write that takes longer has stalled.
 pub const STALL_TICKS: u64 = 25;
 /// After this the others elect without waiting for it. That is no sooner, since they then need the far end.
@@ -37,6 +39,8 @@ pub const ABSTAIN_TICKS: u64 = 200;
 pub const DEADLOCK_TICKS: u64 = 300;
 /// For how long a leader bears a worse disk than a peer's.
 pub const PATIENCE_DISK: Patience = Patience { min: 100, max: 3200 };
+/// The same for a disk that the others commit without. On busy cores that befalls any leader, so it must not last.
+pub const PATIENCE_OVERTAKEN: Patience = Patience { min: STALL_TICKS, max: 400 };
 /// The same for silence. The least is longer than one member may be behind another in redialling, when the whole site's
 /// line comes back. The most bounds the wait after a long outage.
 pub const PATIENCE_SILENCE: Patience = Patience { min: 100, max: 6400 };

@@ -78,6 +78,10 @@ impl Driven for Receiving {
         &mut self.leadership.seated
     }
 
+    fn before_timeout(&mut self, now: Instant) {
+        self.leadership.pass_on_signs_of_life(now);
+    }
+
     fn publish(&mut self, _: Instant) {
         let kept = self.leadership.seated.leader().and_then(|receiver| receiver.revisions()?.kept);
         if std::mem::replace(&mut self.kept_revision, kept) != kept {

@@ -97,6 +97,10 @@ impl Driven for Sending {
         self.leadership.seated.leader_mut().into_iter().for_each(|sender| sender.set_packet_gap(gap));
     }
 
+    fn before_timeout(&mut self, now: Instant) {
+        self.leadership.pass_on_signs_of_life(now);
+    }
+
     fn publish(&mut self, now: Instant) {
         if self.leadership.publish() {
             (self.switchboard, self.has_logged_loss) = Default::default();

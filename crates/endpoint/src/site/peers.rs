@@ -154,6 +154,11 @@ impl Peers {
         self.site.vetting.lock().expect("nothing panics under this lock")
     }
 
+    /// See [`Hub::signs_of_life`].
+    pub fn signs_of_life(&self, peer: &PublicKey) -> u64 {
+        if (self.site.is_isolated)() { 0 } else { self.site.hub.signs_of_life(peer) }
+    }
+
     pub fn keys(&self) -> Vec<PublicKey> {
         self.transport().map(|transport| transport.peers().collect()).unwrap_or_default()
     }

@@ -21,6 +21,8 @@ const CRAWL_MIN: Duration = Duration::from_secs(5);
 const CRAWL_MAX: Duration = Duration::from_secs(30);
 /// A third of the rated load. A leader that is quicker is overloaded, and stays.
 const CRAWL_MESSAGES_PER_S_MAX: f32 = 13_000.0;
+/// So is one whose streams together carry a third of its bytes, however few messages that makes in `main`.
+const CRAWL_BYTES_PER_S_MAX: f32 = 13e6;
 /// A member that has crawled gets no further try for so long, unless the leader is under half as quick.
 const CRAWL_MEMORY: Duration = Duration::from_secs(600);
 
@@ -37,8 +39,9 @@ pub struct Way {
 /// How quickly the stream has got on under this member, when its messages were last late for long.
 #[derive(Default)]
 pub struct Crawl {
-    /// The saved position after each gap, while they are late.
-    positions: VecDeque<u64>,
+    /// The saved position after each gap while they are late, and the bytes that the site has had through the mesh.
+    positions: VecDeque<(u64, u64)>,
+    is_overloaded: bool,
     /// In messages a second, and with its age.
     last: Option<(f32, Duration)>,
 }
@@ -77,14 +80,15 @@ impl Comparison {
 
 impl Crawl {
     /// Call it after each `gap`, with the saved position while this member leads and messages are late.
-    pub fn review(&mut self, gap: Duration, late_position: Option<u64>) {
+    pub fn review(&mut self, gap: Duration, late_position: Option<u64>, carried_bytes: u64) {
         self.last = self.last.map(|(rate, age)| (rate, age + gap)).filter(|&(_, age)| age < CRAWL_MEMORY);
         let Some(position) = late_position else { return self.positions.clear() };
         let span = gap * self.positions.len() as u32;
-        self.positions.push_back(position);
+        self.positions.push_back((position, carried_bytes));
         if span >= CRAWL_MIN {
-            let rate = position.saturating_sub(self.positions[0]) as f32 / span.as_secs_f32();
-            self.last = Some((rate, Duration::ZERO));
+            let rate = |count: u64, first| count.saturating_sub(first) as f32 / span.as_secs_f32();
+            self.last = Some((rate(position, self.positions[0].0), Duration::ZERO));
+            self.is_overloaded = rate(carried_bytes, self.positions[0].1) >= CRAWL_BYTES_PER_S_MAX;
         }
         self.positions.pop_front_if(|_| span >= CRAWL_MAX);
     }
@@ -99,7 +103,7 @@ impl Crawl {
             self.last.filter(|&(rate, age)| age.is_zero() && rate > 0.0 && rate < CRAWL_MESSAGES_PER_S_MAX)?;
         let may_be_quicker = |(_, rate): &&(Seat, Option<f32>)| rate.is_none_or(|rate| rate > 2.0 * own);
         let heirs: Vec<Seat> = followers.iter().filter(may_be_quicker).map(|&(seat, _)| seat).collect();
-        (!heirs.is_empty()).then_some((Stranding::Trickle, heirs))
+        (!heirs.is_empty() && !self.is_overloaded).then_some((Stranding::Trickle, heirs))
     }
 }
 
@@ -123,7 +127,7 @@ mod tests {
     /// Seat 1 has never been late, seat 2 was at 150 messages a second, and seat 3 at 250.
     fn heirs(messages_per_s: u64, late_s: u64) -> Vec<Seat> {
         let mut crawl = Crawl::default();
-        (0..late_s).for_each(|at| crawl.review(Duration::from_secs(1), Some(at * messages_per_s)));
+        (0..late_s).for_each(|at| crawl.review(Duration::from_secs(1), Some(at * messages_per_s), 0));
         crawl.stranding(&[(1, None), (2, Some(150.0)), (3, Some(250.0))]).map_or(Vec::new(), |(_, heirs)| heirs)
     }
 
@@ -131,6 +135,13 @@ mod tests {
     fn a_leader_that_crawls_yields_only_to_one_that_is_untried_or_was_far_quicker() {
         assert_eq!([heirs(100, 6), heirs(200, 60)], [vec![1, 3], vec![1]]);
         assert!([heirs(100, 4), heirs(0, 60), heirs(20_000, 60)].iter().all(Vec::is_empty));
+    }
+
+    #[test]
+    fn nor_does_one_whose_link_is_busy_with_long_messages_or_other_streams() {
+        let mut crawl = Crawl::default();
+        (0..60).for_each(|at| crawl.review(Duration::from_secs(1), Some(at * 600), at * 40_000_000));
+        assert_eq!(crawl.stranding(&[(1, None)]), None);
     }
 
     #[test]

@@ -71,6 +71,18 @@ impl Member {
         }
     }
 
+    /// A hint from the transport that a peer has just been heard, in whatever log. A process that is killed, paused or cut
+    /// off falls silent in all at once. One that is silent only here is busy, and an election would add to its work.
+    pub fn handle_sign_of_life(&mut self, from: &PublicKey) {
+        let Some(seat) = self.config.roster.seat_of(from).filter(|&it| self.peers[it].may_be_starved(self.tick)) else {
+            return;
+        };
+        self.peers[seat].starved_at = Some(self.tick);
+        if self.leader() == Some(seat) && self.election.leader_heard_at.is_some() && self.election.ticks_left > 0 {
+            self.election.ticks_left = self.election.timeout.ticks() + self.ticks_until_turn(seat);
+        }
+    }
+
     pub(super) fn is_term_synced(&self) -> bool {
         self.replica.writes.has_passed(self.election.term_stored)
     }

@@ -5,7 +5,10 @@
 use rand::Rng;
 
 use super::Member;
-use crate::limits::{PATIENCE_DISK, PATIENCE_MEMORY, PATIENCE_SHORTFALL, PATIENCE_SILENCE, PATIENCE_TRICKLE, Patience};
+use crate::limits::{
+    PATIENCE_DISK, PATIENCE_MEMORY, PATIENCE_OVERTAKEN, PATIENCE_SHORTFALL, PATIENCE_SILENCE, PATIENCE_TRICKLE,
+    Patience,
+};
 use crate::roster::Seat;
 use crate::wire::Fitness;
 
@@ -25,6 +28,8 @@ pub struct Yielding {
     stranding: Option<(Stranding, Vec<Seat>)>,
     /// For the disk, and for each kind of stranding.
     timers: [Timer; 4],
+    /// How often it has lately made way for being overtaken, and when last.
+    overtaken: (u32, u64),
 }
 
 /// Runs up while a cause lasts, and down while it does not, so that a fault that flickers is found too.
@@ -57,6 +62,15 @@ impl Member {
     pub(super) fn is_full(&self) -> bool {
         let cannot_compact = self.fitness() <= Fitness::Hung;
         self.replica.writes.is_full() || cannot_compact && self.log_bytes() >= self.config.log_bytes_max
+    }
+
+    pub(super) fn yield_if_overtaken(&mut self, ticks: u64) {
+        let (Patience { min, max }, (count, last)) = (PATIENCE_OVERTAKEN, self.yielding.overtaken);
+        let patience = |count: u32| max.min(min << count.min(u8::BITS));
+        let count = if self.tick - last > PATIENCE_MEMORY * patience(count) { 0 } else { count };
+        if ticks >= patience(count) && self.hand_over(None).is_ok() {
+            self.yielding.overtaken = (count.saturating_add(1), self.tick);
+        }
     }
 
     pub(super) fn yield_if_due(&mut self) {

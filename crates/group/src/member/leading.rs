@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 
-use super::peer::{Follower, is_within};
+use super::peer::{Follower, Peer, is_within};
 use super::{Member, Refusal};
 use crate::entry::{Kind, Label, Point};
-use crate::limits::{HANDOVER_TICKS, HEARTBEAT_TICKS, RESET_RETRY_TICKS, SILENCE_TICKS, STALL_TICKS, STUCK_TICKS};
+use crate::limits::{HANDOVER_TICKS, HEARTBEAT_TICKS, RESET_RETRY_TICKS, SILENCE_TICKS, STARVATION_TICKS, STUCK_TICKS};
 use crate::roster::Seat;
 use crate::wire::Body;
 
@@ -63,8 +63,11 @@ impl Member {
             return self.replica.stand_down();
         }
         let tick = self.tick;
-        let is_followed =
-            self.has_majority(|seat| is_within(self.peers[seat].follower.answered_at, SILENCE_TICKS, tick));
+        let is_followed = self.has_majority(|seat| {
+            let Peer { follower, starved_at, .. } = &self.peers[seat];
+            let patience = if is_within(*starved_at, SILENCE_TICKS, tick) { STARVATION_TICKS } else { SILENCE_TICKS };
+            is_within(follower.answered_at, patience, tick)
+        });
         let reign = self.reign.as_mut().expect("it leads");
         if !is_followed && tick - reign.began_at >= SILENCE_TICKS {
             return self.replica.stand_down();
@@ -74,9 +77,8 @@ impl Member {
         }
         // If all disks stall, nothing is committed and no other leader would do better.
         reign.overtaken_ticks += u64::from(self.replica.is_overtaken());
-        if reign.overtaken_ticks >= STALL_TICKS {
-            self.hand_over(None).ok();
-        }
+        let overtaken_ticks = reign.overtaken_ticks;
+        self.yield_if_overtaken(overtaken_ticks);
         self.yield_if_due();
         if tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.replica.heartbeat();

@@ -5,7 +5,7 @@ use scree_base::Incarnation;
 
 use super::passage::Passage;
 use crate::entry::Point;
-use crate::limits::SILENCE_TICKS;
+use crate::limits::{HEARTBEAT_TICKS, SILENCE_TICKS, STARVATION_TICKS};
 use crate::replica::Round;
 use crate::wire::{Fitness, Status};
 
@@ -15,6 +15,8 @@ pub struct Peer {
     pub is_current: bool,
     /// The tick of its last message under this member's roster.
     pub heard_at: Option<u64>,
+    /// The tick of its last sign of life that has come during a silence in this log.
+    pub starved_at: Option<u64>,
     /// This member has followed it.
     pub has_led: bool,
     /// The serial in its last message, if that was under another roster.
@@ -66,6 +68,11 @@ impl Peer {
 
     pub fn is_heard(&self, tick: u64) -> bool {
         is_within(self.heard_at, SILENCE_TICKS, tick)
+    }
+
+    /// It has missed a heartbeat, and may yet be only slow.
+    pub fn may_be_starved(&self, tick: u64) -> bool {
+        !is_within(self.heard_at, 2 * HEARTBEAT_TICKS, tick) && is_within(self.heard_at, STARVATION_TICKS, tick)
     }
 
     /// It can vote and acknowledge, for all that this member knows.

@@ -211,6 +211,45 @@ fn nor_does_a_follower_that_is_cut_off_or_restarts_or_mistakes_a_hangup() {
     });
 }
 
+/// Other logs of the same processes keep talking meanwhile.
+fn starve(world: &mut World, time: Millis) {
+    for _ in 0..time / 20 {
+        world.run(20);
+        for (machine, peer) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+            let key = world.machines[peer].config.key;
+            world.member(machine).handle_sign_of_life(&key);
+        }
+    }
+}
+
+#[test]
+fn nor_do_members_that_are_silent_only_in_this_log_unless_that_lasts() {
+    keeps_its_leader(|world, [leader, ..]| {
+        cut_off(world, &[leader]);
+        starve(world, 2500);
+        world.network.heal();
+    });
+    tell(|world, [leader, a, b]| {
+        cut_off(world, &[leader]);
+        starve(world, 3500);
+        assert!(world.leader().is_some_and(|it| it == a || it == b));
+    });
+}
+
+#[test]
+fn stalls_of_a_third_of_a_second_that_befall_every_leader_cost_each_member_one_handover() {
+    tell(|world, all @ [_, _, _]| {
+        let first_term = world.member(0).report().term;
+        for _ in 0..20 {
+            let leader = world.leader().unwrap();
+            world.machines[leader].disk_hangs_until = world.now + 350;
+            world.commit_among(&all, 100).unwrap();
+            world.run(1000);
+        }
+        assert!((1..=3).contains(&(world.member(0).report().term - first_term)));
+    });
+}
+
 #[test]
 fn a_follower_that_cannot_compact_stops_taking_entries_until_it_can() {
     tell(|world, [leader, hung, _]| {
