@@ -69,7 +69,6 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | not tried |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
-| small | the status is 0 for a moment after an anchor's folder is moved away | **none** | the anchor is rewritten within 6 s |
 | small | [groups have a median 2 to 6 ms longer than at c8e918b0](../election-timeout.md#on-a-quiet-machine) | **none**; `failover` measures it | not traced |
 | small | [commands wait beside bulk at the full rate or on a line that narrows](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
 | small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
@@ -258,6 +257,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A sender group forgot a receiver's farewell with its leader](sender-group-forgets-a-farewell.md)
 - [Messages that only the receiver kept passed for redundant](single-copy-passes-for-redundant.md)
 - [The status hid how long ago the log was last read](status-hides-an-old-scan.md)
+- [The status was 0 just after an anchor's folder was moved away](status-is-ok-beside-a-moved-anchor.md)
 - [A silent member held up the readers of a group that had started without the sender](silent-member-holds-up-readers.md)
 - [Stopping a gateway killed the daemons that its commands had started](stop-kills-daemons.md)
 - [A stopped helper gave a command to two gateways](stopped-helper-ends-a-lease.md)

@@ -79,7 +79,6 @@ come from simulation, unless they say otherwise. Most were taken before [the rou
 
 ## Monitoring and tests
 
-- For a moment after an anchor's folder is moved away, the status is still 0. A crash just then needs an overrule.
 - The relays' states stand still during a fallback mode, and begin afresh with a new topology or a new leader of the sender.
 - A provider that has all the neighbours of an end cannot be told from that end's own line, and is not named.
 - A single relay whose line loses datagrams stays "up" while its links repair them. It shows only in its provider's share of late checks.

@@ -171,9 +171,8 @@ impl Opener {
         let Site { config, papers, peers, mesh_endpoint, .. } = site;
         let (front_end, crowding) = kafka.as_ref().map(|(_, it)| (it.front_end(), it.crowding())).unzip();
         let (driver, exclusions) = (stream.driver.clone(), self.premises.exclusions.clone());
-        let (reloader, crowding, log) =
-            (self.reloader.clone(), crowding.unwrap_or_default(), stream.store.log().clone());
-        let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader, crowding, log, config)?;
+        let (reloader, crowding, store) = (self.reloader.clone(), crowding.unwrap_or_default(), stream.store.clone());
+        let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), reloader, crowding, store, config)?;
         let routes = admin::stream::routes(stream, watch.clone(), papers.intake.clone(), front_end.clone());
         let site_routes = if slot == 0 { self.serve_site(&driver, &watch, routes.clone())? } else { Router::new() };
         self.hosted.admit(slot, Open { service, watch: watch.clone(), routes, site_routes });

@@ -29,7 +29,6 @@ use std::time::{Duration, Instant};
 use crate::access::Handles;
 use anyhow::Result;
 use scree_base::{Incarnation, NodeId};
-use scree_log::Log;
 use scree_mesh::{MeshEndpoint, Survey};
 use scree_net::Handle;
 use scree_node::census::{Census, Turnout};
@@ -37,7 +36,7 @@ use scree_node::checkup::{Checkup, Overview};
 use scree_node::expiry::unix_s;
 use scree_node::process::advice_for;
 use scree_node::{Config, reload};
-use scree_stream::{Endpoint, Machine, Report, State};
+use scree_stream::{Endpoint, Machine, Report, State, Store};
 use serde::Serialize;
 use tokio::sync::{broadcast, oneshot, watch};
 use tokio::time::{MissedTickBehavior, timeout};
@@ -145,7 +144,7 @@ impl<R: Role> Watch<R> {
         exclusions: Exclusions,
         reloader: reload::Handle,
         kafka_crowding: Crowding,
-        log: Log,
+        store: Store,
         config: &Config,
     ) -> Result<Arc<Watch<R>>> {
         let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
@@ -185,7 +184,7 @@ impl<R: Role> Watch<R> {
             evidence: None.into(),
             driver,
             exclusions,
-            probe: Probe::start(log, endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
+            probe: Probe::start(store, endpoint.data.clone(), Some(anchor), move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
             further_stream: endpoint.stream.declaration.as_ref().map(|it| it.name.clone()),
             census: Census::new(reloader.clone()).into(),

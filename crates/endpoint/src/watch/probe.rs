@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
-use scree_log::{Log, Spans, Volume};
+use scree_log::{Spans, Volume};
+use scree_stream::Store;
 use tokio::sync::watch;
 
 const PROBE_GAP: Duration = Duration::from_secs(2);
@@ -40,7 +41,7 @@ pub struct Reading {
 impl Probe {
     /// `tend` is called after each round, and may block on those disks.
     pub fn start(
-        log: Log,
+        store: Store,
         data: PathBuf,
         anchor: Option<PathBuf>,
         tend: impl Fn() + Send + 'static,
@@ -59,7 +60,7 @@ impl Probe {
         let (wake, wakes) = mpsc::sync_channel(1);
         thread::Builder::new()
             .name("probe".into())
-            .spawn(move || run(&sender, &wakes, (&log, &data), anchor.as_deref(), home, tend))?;
+            .spawn(move || run(&sender, &wakes, (&store, &data), anchor.as_deref(), home, tend))?;
         Ok(Probe { readings, wake })
     }
 
@@ -78,11 +79,12 @@ impl Probe {
 fn run(
     readings: &watch::Sender<Reading>,
     wakes: &mpsc::Receiver<()>,
-    (log, data): (&Log, &Path),
+    (store, data): (&Store, &Path),
     anchor: Option<&Path>,
     home: Option<u64>,
     tend: impl Fn(),
 ) {
+    let log = store.log();
     let (mut file, mut has_anchor_moved, mut tend_at) = (None, false, Instant::now());
     let (mut began_at, mut is_asked) = (readings.borrow().began_at, false);
     loop {
@@ -94,6 +96,7 @@ fn run(
         if is_asked {
             began_at = now;
             failure = failure.or_else(|| fault_in(data, log.glance_at_files()));
+            failure = failure.or_else(|| fault_in(anchor?, store.watch_anchor()));
         }
         has_anchor_moved |= home.zip(anchor.and_then(device)).is_some_and(|(home, present)| home != present);
         readings.send_replace(Reading {

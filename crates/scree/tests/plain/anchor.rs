@@ -20,6 +20,19 @@ fn accepted_messages_are_output_after_the_senders_data_folder_is_lost() {
     assert!(mesh.succeed("read", "") == lines(1..=30));
 }
 
+#[test]
+fn a_good_status_means_that_an_anchor_which_was_moved_away_is_back() {
+    let mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    for round in 0..10 {
+        let anchor = mesh.path("sender/config.anchor");
+        fs::rename(&anchor, mesh.path(&format!("moved-{round}"))).unwrap();
+        wait_until("the status is good", || mesh.run(&format!("status {}", mesh.at(&["sender"])), "").status.success());
+        let lacked = ["reach", "anchor.0", "session.0"].into_iter().find(|name| !anchor.join(name).exists());
+        assert_eq!(lacked, None);
+    }
+}
+
 /// A crash can leave any number of the files copied, and then any number removed.
 #[test]
 fn an_anchor_in_the_data_folder_is_moved_out_by_the_first_start() {

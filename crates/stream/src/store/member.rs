@@ -132,6 +132,10 @@ impl MemberFiles {
         anchor.map_or(Ok(()), |mut anchor| anchor.put_back_if_removed()).and(self.group.watch())
     }
 
+    pub fn watch_anchor(&self) -> io::Result<()> {
+        self.anchor.as_ref().map_or(Ok(()), |anchor| lock(anchor).put_back_if_removed())
+    }
+
     pub fn mend(&self) -> io::Result<()> {
         self.group.mend().and(self.anchor.as_ref().map_or(Ok(()), |anchor| lock(anchor).mend()))
     }
