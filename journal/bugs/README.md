@@ -58,7 +58,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | stop | [a clock that leaps ahead refuses TLS clients](known-at-cdcd9d7f.md) (K82) | `EXPIRED` in `tests/test_clocks.py` | it looks like a clock that is put right |
 | stop | [a backup that is too old to be checked stops both ends](../../docs/known-issues.md#recovery) | `a_true_backup_that_is_too_old_to_judge_stops_nothing` | nothing in it can tell |
 | stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md) | named in each | traced; lifting either would admit a real restore or twin |
-| stop | [a restored member warns `set_aside` of messages that were saved and pruned](../last-check-0.6.0-storms.md), and that now holds up a drain | **none** | |
+| stop | [a restored sender warns `set_aside` of messages that were saved and pruned](restored-member-reports-what-was-saved.md), and that holds up a drain | **none** | mended for a member's whole backup |
 | small | [a link never forgets its shortest round trip](../bulk-among-stalls.md), so a longer route passes for a queue | **none** | a mend draws all seeded tests anew |
 | small | [a corrupt neighbour adds 20 s to a start](../asking-at-each-start.md); **new with a fix** | **none** | |
 | small | [a dead branch can be called unproven](../unproven-files.md#the-cost) if pruning cannot wait for its backfill; **new with a fix** | **none**; by reading | it was deleted unasked before |
@@ -245,6 +245,7 @@ A bug is fixed unless it is [listed above](#open).
 - [`systemctl reload` sent no signal beside a dead disk](reload-revokes-nothing-beside-a-dead-disk.md)
 - [A replaced receiver told Kafka's consumers an old end](replaced-receiver-tells-kafka-an-old-end.md)
 - [A restored end trusted a key that was retired by hand](restored-end-trusts-a-key-retired-by-hand.md)
+- [A restored member warned `set_aside` of messages that had been saved and pruned](restored-member-reports-what-was-saved.md)
 - [A restart beside a dead link left a group without a leader](restart-beside-a-dead-link-stops-a-group.md)
 - [The hint to resume did not survive a shell](resume-hint-does-not-survive-a-shell.md)
 - [A retired group drew clients from the live one](retired-group-draws-clients.md)

@@ -69,6 +69,12 @@ impl Checkpoint {
             && writer_epochs.at(mark.position) != writer_epoch
     }
 
+    /// Whether they show that it has passed that position in the same history.
+    pub(crate) fn includes(&self, Saved { mark, writer_epoch }: Saved) -> bool {
+        let is_same_writer = writer_epoch.is_some() && self.counts.writer_epochs.at(mark.position) == writer_epoch;
+        mark == self.mark || mark.position < self.mark.position && is_same_writer
+    }
+
     pub fn receipt(&self) -> Receipt {
         Receipt { stream: self.stream, mark: self.mark }
     }

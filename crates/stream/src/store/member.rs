@@ -16,7 +16,7 @@ use super::extents::VerifiedExtents;
 use super::legacy::registers as legacy;
 use super::member_anchor::MemberAnchor;
 use super::memory::{Memory, gone_through};
-use super::replaced::keep_replaced;
+use super::replaced::{clear_kept_offcuts, keep_replaced};
 use super::reserve::Reserve;
 use super::stamps::{Released, Stamps};
 use super::state::checkpoint_in;
@@ -171,6 +171,12 @@ impl Hooks for InStep<'_> {
         let (checkpoint, earlier) = (checkpoint_in(snapshot)?, lock(self.base).clone());
         let (base, mut chores) = (Base::of(checkpoint.as_ref()), self.chores.borrow_mut());
         let chores = chores.as_mut().expect("they were locked for this");
+        if let Some(later) =
+            checkpoint.as_ref().filter(|it| self.role == Role::Sender && earlier.tip().stream == Some(it.stream))
+        {
+            // A failure only leaves them reported.
+            clear_kept_offcuts(self.store.log(), earlier.tip(), later).ok();
+        }
         let released = chores.note_replaced(earlier.fork_from(&base))?;
         checkpoint
             .iter()

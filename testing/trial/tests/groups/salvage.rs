@@ -120,3 +120,30 @@ fn what_a_returning_group_has_accepted_is_kept_and_gets_in() {
         assert_gets_in_once(world, |world| Salvager::of_set_aside(&world.senders.hosts[2].disk));
     }
 }
+
+/// The group has started cold since the backup, so its terms say nothing of what that has.
+#[test]
+fn a_restored_member_reports_nothing_that_the_stream_has_saved_and_pruned() {
+    let settings = Settings { segment_bytes: 1 << 12, keep_bytes: Some(1), ..Settings::default() };
+    let world = &mut World::new(1, [3, 1], settings, 2);
+    world.twins.guests.push(GUEST);
+    settle(world);
+    recover(world);
+    accept_unsaved(world);
+    let position = world.senders.report().unwrap().synced_through;
+    world.run_for(SECOND).unwrap();
+    let backup = world.senders.hosts[2].disk.snapshot();
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    recover(world);
+    for _ in 0..10 {
+        work(world);
+        world.run_for(SECOND).unwrap();
+    }
+    assert!(world.senders.report().unwrap().pruned_through > position && guests_output(world) == 1);
+    world.senders.hosts.iter_mut().for_each(|host| host.kill());
+    world.senders.hosts[2].disk = backup;
+    recover(world);
+    recover(world);
+    world.run_for(SECOND).unwrap();
+    assert_eq!(world.senders.hosts[2].report().unwrap().set_aside.positions(), 0);
+}
