@@ -93,8 +93,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 
 - By reading: a `Read` whose request has over 4 KiB holds 768 KiB of the budget for long requests until it ends, and a call that was refused for memory may queue a window of frames uncharged.
 - On an overloaded disk, `storm_of_disks`, `evacuation::of_a_single_sender` and `members_that_have_led_forget_the_window_that_was_full` each gave up after 60 s. They pass on a quiet one. So does `test_throwaway_groups_make_way...`, which failed twice on crowded cores. None had a fix of its own.
-- Three planted bugs' patches no longer apply: `early-accept`, `skipped-sync` and `stranded-leader-stays`.
-- Seed 8589934773 of the groups' trial stalls, as it does at 2c3666fd, and seed 8589934592 stopped as `Outdated`. Neither is mended.
+- Seed 8589934773 of the groups' trial stalls at [a needless demand for bookmarks](first-session-demands-bookmarks-needlessly.md#another-way-to-it). Seed 8589934592 once stopped as `Outdated`, and now passes, with no known cause.
 - [A story about the time since a backup](../changed-tests/time-since-a-backup.md) failed before it was narrowed. That was not traced.
 - A round trip of over 10 s between the ends earns messages no age, and the members of a group do not compare their `keep_seconds` and `keep_bytes`. Both are by reading.
 - With no fault, the router "avoided" 7 to 11 of 12 relays within 20 s, on shared cores. The status no longer goes by that.
