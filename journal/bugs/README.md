@@ -58,7 +58,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | stop | [a clock that leaps ahead refuses TLS clients](known-at-cdcd9d7f.md) (K82) | `EXPIRED` in `tests/test_clocks.py` | it looks like a clock that is put right |
 | stop | [a backup that is too old to be checked stops both ends](../../docs/known-issues.md#recovery) | `a_true_backup_that_is_too_old_to_judge_stops_nothing` | nothing in it can tell |
 | stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md) | named in each | traced; lifting either would admit a real restore or twin |
-| stop | [a restored member warns `set_aside` of messages that were saved and pruned](../last-check-0.6.0-storms.md), and that now holds up a drain | **none** | |
+| stop | [a restored sender warns `set_aside` of messages that were saved and pruned](restored-member-reports-what-was-saved.md), and that holds up a drain | **none** | mended for a member's whole backup |
 | small | [a link never forgets its shortest round trip](../bulk-among-stalls.md), so a longer route passes for a queue | **none** | a mend draws all seeded tests anew |
 | small | [a corrupt neighbour adds 20 s to a start](../asking-at-each-start.md); **new with a fix** | **none** | |
 | small | [a dead branch can be called unproven](../unproven-files.md#the-cost) if pruning cannot wait for its backfill; **new with a fix** | **none**; by reading | it was deleted unasked before |
@@ -69,7 +69,6 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | mended up to 2.5 million; the checkpoints' copies must shrink |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
-| small | the status is 0 for a moment after an anchor's folder is moved away | **none** | the anchor is rewritten within 6 s |
 | small | [groups have a median 2 to 6 ms longer than at c8e918b0](../election-timeout.md#on-a-quiet-machine) | **none**; `failover` measures it | not traced |
 | small | [commands wait beside bulk at the full rate or on a line that narrows](../paced-bulk.md) | **none**; `bench/streams` measures it | resends in the router and the transports |
 | small | [a tunnel's p99 under attack is two to three times its target](../tunnels.md#figures) | **none**; `bench/tunnel c104` measures it | not traced |
@@ -94,8 +93,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 
 - By reading: a `Read` whose request has over 4 KiB holds 768 KiB of the budget for long requests until it ends, and a call that was refused for memory may queue a window of frames uncharged.
 - On an overloaded disk, `storm_of_disks`, `evacuation::of_a_single_sender` and `members_that_have_led_forget_the_window_that_was_full` each gave up after 60 s. They pass on a quiet one. So does `test_throwaway_groups_make_way...`, which failed twice on crowded cores. None had a fix of its own.
-- Three planted bugs' patches no longer apply: `early-accept`, `skipped-sync` and `stranded-leader-stays`.
-- Seed 8589934773 of the groups' trial stalls, as it does at 2c3666fd, and seed 8589934592 stopped as `Outdated`. Neither is mended.
+- Seed 8589934773 of the groups' trial stalls at [a needless demand for bookmarks](first-session-demands-bookmarks-needlessly.md#another-way-to-it). Seed 8589934592 once stopped as `Outdated`, and now passes, with no known cause.
 - [A story about the time since a backup](../changed-tests/time-since-a-backup.md) failed before it was narrowed. That was not traced.
 - A round trip of over 10 s between the ends earns messages no age, and the members of a group do not compare their `keep_seconds` and `keep_bytes`. Both are by reading.
 - With no fault, the router "avoided" 7 to 11 of 12 relays within 20 s, on shared cores. The status no longer goes by that.
@@ -269,6 +267,7 @@ A bug is fixed unless it is [listed above](#open).
 - [`systemctl reload` sent no signal beside a dead disk](reload-revokes-nothing-beside-a-dead-disk.md)
 - [A replaced receiver told Kafka's consumers an old end](replaced-receiver-tells-kafka-an-old-end.md)
 - [A restored end trusted a key that was retired by hand](restored-end-trusts-a-key-retired-by-hand.md)
+- [A restored member warned `set_aside` of messages that had been saved and pruned](restored-member-reports-what-was-saved.md)
 - [A restart beside a dead link left a group without a leader](restart-beside-a-dead-link-stops-a-group.md)
 - [The hint to resume did not survive a shell](resume-hint-does-not-survive-a-shell.md)
 - [A retired group drew clients from the live one](retired-group-draws-clients.md)
@@ -287,13 +286,17 @@ A bug is fixed unless it is [listed above](#open).
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)
 - [`scree send` renewed deadlines behind a backlog](send-renews-deadlines-behind-a-backlog.md)
+- [A sender group forgot a receiver's farewell with its leader](sender-group-forgets-a-farewell.md)
 - [Messages that only the receiver kept passed for redundant](single-copy-passes-for-redundant.md)
 - [The status hid how long ago the log was last read](status-hides-an-old-scan.md)
+- [The status was 0 just after an anchor's folder was moved away](status-is-ok-beside-a-moved-anchor.md)
 - [A silent member held up the readers of a group that had started without the sender](silent-member-holds-up-readers.md)
 - [Stopping a gateway killed the daemons that its commands had started](stop-kills-daemons.md)
 - [A stopped helper gave a command to two gateways](stopped-helper-ends-a-lease.md)
+- [A step of the clock ended a node whose config was being edited](clock-step-kills-a-node-whose-config-is-being-edited.md)
 - [A stopped stream aged, and was pruned unread](stopped-stream-ages-and-is-pruned-unread.md)
 - [A further stream aged while its site had no leader](stream-ages-while-its-site-has-no-leader.md)
+- [Overloaded streams made a group change its leaders again and again](overload-changes-the-leaders.md)
 - [A stream's secret could be open to all users](stream-file-open-to-all.md)
 - [A stream that opened late took another path](stream-that-opens-late-takes-another-path.md)
 - [A stream without a majority kept a broken leader in place](stream-without-a-majority-pins-a-broken-leader.md)
