@@ -42,7 +42,7 @@ A gap counts as an outage only from a quarter of the limit on. By reasoning, a l
 
 For a slewed far clock, a wide allowance for drift would have cost 3 s after 30 idle ones, or a handshake before each first connection. `CLOCK_MONOTONIC_RAW` with the suspended time added costs nothing.
 
-`test_seeded_stories` held on seeds 1000 to 1999, on a wide, a narrow and an interrupted line. Through one relay on three busy cores, without link-time optimisation and in turn:
+`test_seeded_stories` held on seeds 1000 to 1999, on a wide, a narrow and an interrupted line, and on 2000 to 2999 after [the changes for slow lines](bugs/tunnel-resets-transfers-on-a-slow-line.md). Through one relay on three busy cores, without link-time optimisation and in turn:
 
 | | 2c3666fd | rewritten |
 |---|---|---|

@@ -306,11 +306,14 @@ def descendants_of(parent: int) -> list[int]:
     return children + [it for child in children for it in descendants_of(child)]
 
 
-def end_both(read: subprocess.Popen[bytes]) -> None:
-    warden = helper_of(read, b"ward")
-    # It has two ends of a pipe for each process group, once it has seen that.
+def await_lifelines(warden: int) -> None:
+    """It has two ends of a pipe for each process group, once it has seen that."""
     groups = {os.getpgid(it) for it in descendants_of(warden)}
     eventually(lambda: sum(it.is_fifo() for it in Path(f"/proc/{warden}/fd").iterdir()) > 2 * len(groups))
+
+
+def end_both(read: subprocess.Popen[bytes]) -> None:
+    await_lifelines(warden := helper_of(read, b"ward"))
     for sign in [signal.SIGSTOP, signal.SIGKILL]:
         os.kill(warden, sign)
         read.send_signal(sign)
@@ -338,6 +341,21 @@ def test_no_helper_works_on_after_the_read(
     if end:
         end(read)
     assert "acted" not in read.stderr.read() and read.wait(PATIENCE_S) != 0
+
+
+@pytest.mark.parametrize("end", [end_warden, end_both])
+def test_a_script_dies_before_its_step_and_so_never_goes_on(
+    plant: PlainMesh, stack: ExitStack, end: Callable[[subprocess.Popen[bytes]], None]
+) -> None:
+    send(plant, 1)
+    script = "read -r mark _; timeout 100 sh -c 'echo began >&2; sleep 100'; echo went on >&2; echo $mark"
+    for _ in range(10):
+        words = command(plant, "--marks", "--follow", "--exec", "sh", "-c", script)
+        read = start(stack, words, stderr=subprocess.PIPE, text=True)
+        await_words(read, "began")
+        await_lifelines(helper_of(read, b"ward"))
+        end(read)
+        assert "went on" not in read.stderr.read()
 
 
 def test_but_a_clean_exit_spares_them_and_a_failure_spares_the_reads_other_children(plant: PlainMesh) -> None:

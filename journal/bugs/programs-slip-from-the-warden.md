@@ -19,6 +19,9 @@ and keeps the lease and takes marks until none is left or no line is in hand. Ch
 A kill of both, as by `pkill -9 scree`, left nobody who could act. Now the warden holds both ends of a pipe for each of the program's process groups, set to send that group SIGKILL when either end is closed.
 The kernel closes them at the warden's death. The parent-death signal would reach only one child, and a third process would have the same name.
 
+An independent test broke the first version: the kernel killed a step's group before the script's, which then printed the mark, in 18 of 25 kills. A parent's two descriptors now enclose
+those of its descendants, so the parent dies first in either order of closing (`test_a_script_dies_before_its_step...`).
+
 ## What is left
 
 Nobody may signal another user's program. And the warden looks for new process groups only every 100 ms, misses one whose leader has exited by then, and ties 128 at most.

@@ -100,11 +100,20 @@ pub fn children_of(parent: Pid) -> Vec<Pid> {
     // Some small kernels are built without these lists.
     if !Path::new("/proc/thread-self/children").exists() {
         let all = entries("/proc").filter_map(|entry| parse(entry.file_name().to_str()?));
-        return all.filter(|&process| field_of(process, 1).and_then(|it| parse(&it)) == Some(parent)).collect();
+        return all.filter(|&process| parent_of(process) == Some(parent)).collect();
     }
     let threads = entries(&format!("/proc/{}/task", parent.as_raw_pid()));
     let lists: String = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
     lists.split_whitespace().filter_map(parse).collect()
+}
+
+pub fn parent_of(process: Pid) -> Option<Pid> {
+    Pid::from_raw(field_of(process, 1)?.parse().ok().filter(|&id| id > 0)?)
+}
+
+/// A group from another namespace has no id here.
+pub fn group_of(process: Pid) -> Option<Pid> {
+    Pid::from_raw(field_of(process, 2)?.parse().ok().filter(|&id| id > 0)?)
 }
 
 pub fn state_of(process: Pid) -> Option<char> {

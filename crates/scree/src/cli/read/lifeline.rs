@@ -1,38 +1,59 @@
 //! Has the kernel kill the program's process groups when this process dies, so that no survivor is needed for that.
 
 use std::collections::BTreeMap;
-use std::io::{self, PipeReader, PipeWriter};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
-use rustix::io::Errno;
-use rustix::process::{Pid, getpgid, test_kill_process_group};
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
+use rustix::process::{Pid, test_kill_process_group};
+
+use super::family::{group_of, parent_of};
 
 /// Each takes two descriptors. Further groups die only if this process or the read is left to kill them.
-const GROUPS_MAX: usize = 128;
+const PLACES: i32 = 128;
+/// Beyond any that this process is likely to have inherited.
+const FIRST_DESCRIPTOR: i32 = 300;
 
 /// By process group. Dropping them kills nobody.
 #[derive(Default)]
 pub struct Lifelines(BTreeMap<i32, Lifeline>);
 
 /// Whichever end of a pipe is closed first, the kernel signals the owner of the other.
-struct Lifeline(PipeReader, PipeWriter);
+///
+/// A parent must die before its children, or a script would take the death of one step for the cue to its next. Kernels close
+/// descriptors upwards or downwards, so the ends of a lower place lie on both sides of all higher ones.
+struct Lifeline {
+    place: i32,
+    ends: [OwnedFd; 2],
+}
 
 impl Lifelines {
-    /// Ties each group that one of them leads, and forgets those that have ended.
+    /// Ties each group that one of them leads, and forgets those that have ended. Parents come first.
     pub fn tie(&mut self, members: impl IntoIterator<Item = Pid>) {
         self.0.retain(|&group, _| Pid::from_raw(group).map(test_kill_process_group) != Some(Err(Errno::SRCH)));
-        for group in members.into_iter().filter(|&it| getpgid(Some(it)) == Ok(it)).map(Pid::as_raw_pid) {
-            if self.0.len() < GROUPS_MAX && !self.0.contains_key(&group) {
-                self.0.extend(Lifeline::new(group).map(|it| (group, it)));
+        for leader in members.into_iter().filter(|&it| group_of(it) == Some(it)) {
+            let group = leader.as_raw_pid();
+            if !self.0.contains_key(&group) {
+                self.0
+                    .extend(self.place_for(leader).and_then(|it| Lifeline::new(group, it).ok()).map(|it| (group, it)));
             }
         }
+    }
+
+    /// Behind those of all its ancestors.
+    fn place_for(&self, leader: Pid) -> Option<i32> {
+        let ancestors = std::iter::successors(parent_of(leader), |&it| parent_of(it));
+        let places = ancestors.filter_map(|it| self.0.get(&group_of(it)?.as_raw_pid())).map(|it| it.place);
+        (places.max().map_or(0, |last| last + 1)..PLACES).find(|&place| self.0.values().all(|it| it.place != place))
     }
 }
 
 impl Lifeline {
-    fn new(group: i32) -> io::Result<Lifeline> {
+    fn new(group: i32, place: i32) -> io::Result<Lifeline> {
         const F_SETSIG: libc::c_int = 10;
-        let lifeline = io::pipe().map(|(reader, writer)| Lifeline(reader, writer))?;
+        let ((reader, writer), last) = (io::pipe()?, FIRST_DESCRIPTOR + 2 * PLACES - 1);
+        let ends = [fcntl_dupfd_cloexec(reader, FIRST_DESCRIPTOR + place)?, fcntl_dupfd_cloexec(writer, last - place)?];
+        let lifeline = Lifeline { place, ends };
         for (command, argument) in [(F_SETSIG, libc::SIGKILL), (libc::F_SETOWN, -group), (libc::F_SETFL, libc::O_ASYNC)]
         {
             lifeline.set(command, argument)?;
@@ -41,7 +62,7 @@ impl Lifeline {
     }
 
     fn set(&self, command: libc::c_int, argument: libc::c_int) -> io::Result<()> {
-        control(self.0.as_fd(), command, argument).and(control(self.1.as_fd(), command, argument))
+        self.ends.iter().try_for_each(|end| control(end.as_fd(), command, argument))
     }
 }
 
