@@ -14,6 +14,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | loss | [damage beyond parity, or in the open file, counts as a copy until the scan](status-ok-for-a-copy-that-is-gone.md) | `nor_does_it_without_one` | mended [within parity's reach](../local-parity.md), and by `scree scan` |
 | loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | `and_those_that_it_has_listed_while_the_receiver_was_away` | only under a warning, since [the silent cases are mended](evidence-is-lost-without-a-warning.md) |
 | loss | [a Kafka consumer that reconnects while it asks for the latest offset begins late](../readers-starts.md) | `test_a_kafka_consumer_that_reconnects_is_told...` | nothing in its second question shows that it is a repeat |
+| loss | [after a rollback, a look still frees a pipeline whose client is of 0.6.0](look-frees-a-pipeline.md), or plain gRPC without `from_store` | **none** | mended for this version's clients, at the cost of a refusal before the first confirmation |
 | loss | [what only a single receiver keeps has one copy while the status is 0](single-copy-passes-for-redundant.md) | **none** that fails | the status names it, and the scan fails |
 | loss, as a limit | [a cut-off sender, or a replaced majority, accepts what is never output](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | it was never reported as saved, and can be salvaged |
 | loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | **none** | not tried: a neighbour could keep an end's last signed position |

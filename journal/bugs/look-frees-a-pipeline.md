@@ -17,4 +17,6 @@ cites the store (`from_store`). `scree confirm` cannot know that of its first li
 **Test.** `nor_does_a_pipeline_after_a_look_under_its_name` in `crates/scree/tests/plain/rollbacks.rs`, and the next. [Two tests changed](../changed-tests/look-and-slow-line.md).
 
 **Cost.** A consumer that ends between its first new command and its first confirmation is refused until `scree confirm` is given its mark. So is a plain gRPC reader that reconnects then without `done_through`.
-A plain gRPC client that confirms its store without `from_store` can still end the bound after a look.
+
+**Attacked.** An independent test showed what is left. A client that confirms its store without `from_store`, as those of 0.6.0 do, still ends the bound after a look. Refusing all such confirmations would stop every one of those clients after a rollback.
+And a pipeline that runs `echo "$mark" | scree confirm` for each mark has only first lines, and so is refused until one mark is given as an argument. Those are the bytes of a store that is set wrongly.
