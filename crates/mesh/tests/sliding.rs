@@ -273,6 +273,22 @@ fn a_signed_header_lets_one_front_go_on_and_a_false_front_harms_neither_its_link
 }
 
 #[test]
+fn forged_fronts_buy_few_checks_of_signatures() {
+    let mut bench = Bench::run(Middle::Healthy);
+    let upstream_incarnation = bench.ends[0].ledger.incarnation();
+    let packet = bench.packet(PACKETS + 1, BODY_BYTES as u32).packet().clone();
+    let mut is_passed_on = |payload_bytes, later| {
+        let mut packet = packet.clone();
+        packet.header = packet.header.with_header(Header { payload_bytes, ..packet.header.unverified().clone() });
+        let head = Frame::Offer { upstream_incarnation, patience: Micros(0), packet }.encode().head;
+        let front = [&head[..], &[0; BODY_BYTES / 2]].concat().into();
+        bench.relays[1].foresee(bench.now + later, Connection { peer: R[0], side: CALL }, front).is_some()
+    };
+    assert!((0..100).all(|_| !is_passed_on(u32::MAX, Duration::ZERO)));
+    assert_eq!([0, 20].map(|ms| is_passed_on(BODY_BYTES as u32, Duration::from_millis(ms))), [false, true]);
+}
+
+#[test]
 fn frames_of_a_later_version_are_skipped_up_to_the_budget_for_chatter() {
     let skipped = |frame: Vec<u8>| {
         let (mut relay, call) = (Bench::new().relays.remove(0), Connection { peer: R[1], side: CALL });

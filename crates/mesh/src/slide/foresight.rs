@@ -1,12 +1,13 @@
 //! Where a packet will probably slide, judged by its front while the rest is still on the line.
 //!
-//! It is only a hint for the transport. Custody, books and reports go by the whole packet, and no front counts against
-//! whoever has brought it.
+//! It is only a hint for the transport. Custody, books and reports go by the whole packet, and a false front costs
+//! whoever has brought it no more than the hint.
 
 use bytes::Bytes;
-use scree_base::Instant;
+use scree_base::{Instant, RateLimit};
 
 use super::Slide;
+use crate::limits::FORGED_FRONTS_PER_S_MAX;
 use crate::wire::Frame;
 use crate::{Connection, Foresight};
 
@@ -22,7 +23,11 @@ impl Slide {
         if !self.seen.is_new(header) || !self.foreseen.is_new(header) || self.forwarder.is_exclusive(now) {
             return None;
         }
-        packet.header.verify(&self.charter, &mut self.known_signatures).ok()?;
+        self.forged_fronts.get_mut(&from.peer).is_none_or(|forgeries| forgeries.is_due(now)).then_some(())?;
+        if packet.header.verify(&self.charter, &mut self.known_signatures).is_err() {
+            self.forged_fronts.entry(from.peer).or_insert(RateLimit::per_second(FORGED_FRONTS_PER_S_MAX)).allow(now, 1);
+            return None;
+        }
         self.foreseen.insert_header(header);
         let (_, next_hop) = self.lowest_next_hop(now, forwarding_graph, |_| true)?;
         let to = Some(Connection::dialled(next_hop.to)).filter(|to| self.links.is_up(now, to.peer))?;

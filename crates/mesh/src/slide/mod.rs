@@ -24,7 +24,7 @@ use link::Subject;
 pub use links::{Links, Rank};
 pub use replay::Seen;
 pub use reporting::Returned;
-use scree_base::{Charter, Incarnation, Instant, NodeId, PublicKeys, SecretKey, Signed, Verified};
+use scree_base::{Charter, Incarnation, Instant, NodeId, PublicKeys, RateLimit, SecretKey, Signed, Verified};
 use switch::{LONE_TERM, Switch};
 use transit::Transits;
 
@@ -56,6 +56,8 @@ pub struct Slide {
     transits: Transits,
     /// The packets whose fronts have had their chance.
     foreseen: Seen,
+    /// By the neighbours that have brought any.
+    forged_fronts: BTreeMap<NodeId, RateLimit<Instant>>,
     known_signatures: KnownSignatures,
     owed: Owed,
     chores: Chores,
@@ -111,6 +113,7 @@ impl Slide {
             buffer: VecDeque::new(),
             transits: Transits::default(),
             foreseen: Seen::default(),
+            forged_fronts: BTreeMap::new(),
             known_signatures: KnownSignatures::default(),
             owed: Owed::default(),
             chores: Chores::default(),
@@ -125,6 +128,7 @@ impl Slide {
     pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) -> Verified<Charter> {
         // The new one may lack the keys under which downstream nodes have signed.
         self.settle_custody();
+        self.forged_fronts.retain(|&peer, _| charter.is_neighbour(peer));
         self.awaited.retain(|&downstream, _| charter.is_neighbour(downstream));
         let earlier = std::mem::replace(&mut self.charter, charter);
         self.key = key;
