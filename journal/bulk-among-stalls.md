@@ -67,7 +67,7 @@ Each row ran once to its verdict, before with its meshes on a busy disk and now 
 On real lines of 100 Mbit/s bulk got 35 to 61, where the simulator gives it 84. The check adds its delays to a running mesh, and a link never forgets its shortest round trip. So every ping showed a queue of 18 ms.
 The gauge cuts the rate for seconds, finds that this cures nothing, and takes the wait as standing. Near the peak it unlearns that, and begins again. **With the nodes restarted after the delays, the same build got 80 and 82.**
 
-A provider's new route would do the same, and by reading to `main` too. A shortest round trip that ages would mend it. That was not tried, since it changes what the router does in every mesh.
+A provider's new route would do the same, and by reading to `main` too. A shortest round trip that ages would mend it. That was not tried, since it changes what the router does in every mesh. [A later mend](bugs/longer-links-pass-for-a-queue.md) acts only on such a wait.
 
 ## Further streams under attack
 
