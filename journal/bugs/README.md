@@ -35,7 +35,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | security | [a single end without the `revoked` list admits revoked clients](playbook-gives-a-new-member-no-revocations.md) | **none** | members compare their lists; the two ends may have different authorities |
 | security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md) | `nor_anything_that_it_has_stored` | a mend stopped moved groups, and was undone; its entry has the next try |
 | security, as a limit | [no forward secrecy](../membership-lineage.md) | **none** | not tried; it needs a fresh exchange in the ends' handshake |
-| security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | **none** | not tried |
+| security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | three, named there | tags and a guard on the port were tried as prototypes, and changing passes were not |
 | slow | [memory still grows after 30 minutes of a moving attack, lone stalls reach 0.7 s, and a robbed sender falls behind](../steady-state.md#the-targets) | **none**; `bench/soak` measures it | trace the stalls near 400, 820 and 1,640 s |
 | slow | [a restart under attack stops a single end's stream for 4 to 5 s](../restart-as-a-pause.md) | **none**; `bench/limits restarts` measures it | 0.7 to 1.0 s was built, and let a retired key in |
 | slow | [packets that wait in the sender's own line are sent again](../repeats.md#drawn-meshes) | **none** | traced on three drawn meshes; not tried |
@@ -59,7 +59,6 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | stop | [a backup that is too old to be checked stops both ends](../../docs/known-issues.md#recovery) | `a_true_backup_that_is_too_old_to_judge_stops_nothing` | nothing in it can tell |
 | stop | needless [stops](true-folders-stop-after-a-failed-anchor.md) and [demands for bookmarks](first-session-demands-bookmarks-needlessly.md) | named in each | traced; lifting either would admit a real restore or twin |
 | stop | [a restored member warns `set_aside` of messages that were saved and pruned](../last-check-0.6.0-storms.md), and that now holds up a drain | **none** | |
-| small | [a link never forgets its shortest round trip](../bulk-among-stalls.md), so a longer route passes for a queue | **none** | a mend draws all seeded tests anew |
 | small | [a corrupt neighbour adds 20 s to a start](../asking-at-each-start.md); **new with a fix** | **none** | |
 | small | [a dead branch can be called unproven](../unproven-files.md#the-cost) if pruning cannot wait for its backfill; **new with a fix** | **none**; by reading | it was deleted unasked before |
 | small | [files that were moved out at a follower stay "unproven" at the far end](../unproven-files.md) | **none** | its next session ends it |
@@ -78,8 +77,8 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | path | [a start among traitors, a gang that strikes after serving, and stolen keys cost about a second](../runs-and-shadows.md#what-stands-in-the-way) | **none** | a report of a loss takes 120 to 180 ms |
 | path | [a path of 12 s behind a lent acknowledgement pauses for 35 s on one seed in 48](../three-regressions.md) | **none**; `that_path_has_no_long_gap_on_any_seed` stops at 24, and it is seed 48 | not traced |
 | path | [an end's return from a pause starves relays that share cores](../endpoint-stages.md) | **none**; `bench/recovery` measures it | [eased in simulation](../spare-time.md) |
-| path | [a flooder on a link in use is not shed](../shedding-floods.md) | **none** | not tried |
-| path | an end pings only its first 32 neighbours, so a gang that holds those could fake a full line | **none**; by reading `Line::poll_ping` | not tried |
+| path | [a flooder on a link in use is not shed](gangs-beside-a-node.md) | `a_flooder_is_shed_on_a_link_in_use_too` | a budget shed it, and gained nothing |
+| path | [an end pings only its first 32 neighbours, so a gang that holds those can fake a full line](gangs-beside-a-node.md) | `nor_if_it_has_them_all` | a patch mends it, and has yet to be played on crowded cores |
 | path | [the narrowest lines](narrowest-lines-are-overrun.md), [20 kbit/s](link-of-20-kbit.md) | scripts in `paths` | [eased](../bad-links.md), which mended [200 ms of jitter](jitter-passes-for-a-queue.md) on a single path |
 | path | [stolen keys on shared lines](g4-pruned-flooding.md), if those are narrow or the leeches are quicker | `and_over_quic`, `lines_of_healed_relays_are_used_although...` | partly mended |
 | path | [a cold start starves relays that share a core](search-starves-the-mesh.md) | `a_cold_start_does_not_starve_relays...` | pacing the dials mended it, and slowed healthy meshes |
@@ -111,7 +110,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 - [Rows K21, K22 and K39](known-at-cdcd9d7f.md) did not repeat, or were only read.
 - [Two failovers on a busy host](../election-timeout.md) made a producer wait 1.1 s. That was probably the lookup of a repeat, which is quicker now.
 - Beside a backfill on a link that narrows, a live message waits over 5 s on [3 seeds of 60](../changed-tests/counted-misses.md).
-- [A restarted sender once shed an honest relay, fronts count against no budget of frames, and one in 1,024 beacons of an old endpoint looks confined](../attacking-quiet-datagrams.md).
+- [A restarted sender once shed an honest relay, and one in 1,024 beacons of an old endpoint looks confined](../attacking-quiet-datagrams.md).
 - A load of 900,000 messages at a group stalled once on busy cores, and not in four more plays.
 
 What was tried and held is in the journal's `siblings-*.md` files, and [each bug that was known at cdcd9d7f](known-at-cdcd9d7f.md) has a verdict.
@@ -171,6 +170,8 @@ A bug is fixed unless it is [listed above](#open).
 
 ### Found since 2c3666fd
 
+- [Links that had become longer passed for a queue](longer-links-pass-for-a-queue.md)
+- [A gang on an end's first neighbours, forged fronts, and a flooder on a link in use](gangs-beside-a-node.md)
 - [Removed relays still counted](removed-relays-still-count.md)
 - [An idle stream missed a dark provider](idle-stream-misses-a-dark-provider.md)
 - [After a pause, a node shed its honest neighbour](pause-has-an-honest-neighbour-shed.md)

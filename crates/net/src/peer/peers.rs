@@ -518,6 +518,19 @@ mod tests {
         assert!(!peers.admit_call(due, NEIGHBOUR, Tcp, thief));
     }
 
+    /// It copies the pass and the cookie, which cross the link in the clear.
+    #[test]
+    #[should_panic(expected = "no call gets in")]
+    fn an_eavesdropper_that_repeats_a_call_keeps_no_neighbour_out() {
+        let (start, mut peers, own) = (Instant::now(), Peers::new(NodeId::relay(600)), Cookie::draw());
+        let mut is_admitted = |ms: u64| {
+            let now = start + Duration::from_millis(ms);
+            call(&mut peers, now, NEIGHBOUR, own, own);
+            ms >= 1000 && ms.is_multiple_of(100) && call(&mut peers, now, NEIGHBOUR, own, own)
+        };
+        assert!((0..10_000).any(&mut is_admitted), "no call gets in");
+    }
+
     /// A relay, and a clock that goes by in steps of a millisecond.
     struct Victim(Peers, Instant);
 
@@ -580,6 +593,19 @@ mod tests {
         assert_eq!(victim.hear(0, 1000, 14_000), []);
         let heard_ms = (0..).step_by(10).find(|_| !victim.hear(0, 1000, 10).is_empty());
         assert!((Some(2500)..Some(3000)).contains(&heard_ms), "{heard_ms:?}");
+    }
+
+    /// One packet in each second keeps it in use.
+    #[test]
+    #[should_panic(expected = "it is not shed")]
+    fn a_flooder_is_shed_on_a_link_in_use_too() {
+        let mut victim = Victim::new();
+        let call = victim.open(0, Purpose::Call(Cookie::draw()));
+        let mut is_shed = |_| {
+            victim.0.keep(victim.1, call);
+            (0..100).any(|_| !victim.hear(0, 1000, 10).is_empty())
+        };
+        assert!((0..10).any(&mut is_shed), "it is not shed");
     }
 
     #[test]

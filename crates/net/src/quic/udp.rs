@@ -552,6 +552,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it has a share")]
+    fn and_to_a_program_of_the_same_user_that_asks_to_share_it() {
+        let (mut udp, port) = listen("127.0.0.1");
+        udp.allow_quiet(0);
+        assert!(listen::shared_udp(at("127.0.0.1", port).address).is_err(), "it has a share");
+    }
+
+    #[test]
     fn each_spare_port_is_another_and_is_answered_until_it_is_closed() {
         let ((mut caller, _), (mut callee, port)) = (listen("127.0.0.2"), listen("127.0.0.1"));
         let remotes =

@@ -174,6 +174,22 @@ fn forged_pieces_between_those_of_a_packet_do_not_push_it_out() {
     assert!(matches!(inputs[..], [Input::Frame(..)]));
 }
 
+/// The forger sees the link, and its datagram comes first.
+#[test]
+#[should_panic(expected = "the packet is spoilt")]
+fn a_forged_repair_symbol_spoils_no_packet() {
+    let mut rig = lines::Rig::new(lines::WIDE);
+    rig.run(100, 0);
+    rig.pair.send(vec![0; 5000].into());
+    let inputs = rig.pair.turn(|datagrams| {
+        if let Some(mut forged) = datagrams.last().cloned() {
+            forged.iter_mut().skip(parity::HEADER_BYTES + 100).for_each(|byte| *byte ^= 1);
+            datagrams.insert(0, forged);
+        }
+    });
+    assert!(matches!(inputs[..], [Input::Frame(..)]), "the packet is spoilt");
+}
+
 /// As when a key is worn out, which takes eight million packets. The number of a session that stayed would be dealt out
 /// again.
 #[test]
