@@ -137,7 +137,7 @@ impl Incarnation {
     const TERM_MARK: u16 = 0x7e63;
 
     pub fn draw(rng: &mut impl Rng) -> Incarnation {
-        Incarnation(rng.random())
+        std::iter::repeat_with(|| Incarnation(rng.random())).find(|it| it.term().is_none()).expect("it has no end")
     }
 
     /// One term of a group's leader. So all that the leader signs names its term.
@@ -145,7 +145,7 @@ impl Incarnation {
         Incarnation(u128::from(term) << 64 | u128::from(Self::TERM_MARK) << 48 | u128::from(rng.random::<u64>() >> 16))
     }
 
-    /// Only speed may depend on it, since one in 65,536 of a lone end's incarnations seems to have one too.
+    /// A lone end has none, but one in 65,536 incarnations of 0.6.0 or earlier seems to.
     pub fn term(self) -> Option<u64> {
         ((self.0 >> 48) as u16 == Self::TERM_MARK).then_some((self.0 >> 64) as u64)
     }

@@ -139,13 +139,18 @@ impl Config {
         running_config::reload(self)
     }
 
+    /// Each list is parsed by itself, so that no slip before it hides it.
     pub(crate) fn add_revocations_in(&mut self, broken: &Path) {
-        let text = input::CONFIG.read_text(broken).unwrap_or_default();
-        let (table, _errors) = toml::de::DeTable::parse_recoverable(&text);
-        let listed = table.get_ref().get("endpoint").and_then(|it| it.get_ref().get("tls")?.get_ref().get("revoked"));
-        let serials = listed.and_then(|it| it.get_ref().as_array()).into_iter().flat_map(|it| it.iter());
+        let text = input::CONFIG.read_text_lossy(broken).unwrap_or_default();
+        let lists = text.match_indices("revoked").filter_map(|(at, _)| {
+            let is_comment = text[..at].rsplit('\n').next()?.contains('#');
+            let rest = Some(&text[at..]).filter(|_| !is_comment)?;
+            let (table, _errors) = toml::de::DeTable::parse_recoverable(rest);
+            let serials = table.get_ref().get("revoked")?.get_ref().as_array()?.iter();
+            Some(Vec::from_iter(serials.filter_map(|it| it.get_ref().as_str()).map(str::to_owned)))
+        });
         if let Some(tls) = self.endpoint.as_mut().and_then(|endpoint| endpoint.tls.as_mut()) {
-            tls.revoked.extend(serials.filter_map(|it| it.get_ref().as_str()).map(str::to_owned));
+            tls.revoked.extend(lists.flatten());
         }
     }
 
@@ -282,6 +287,20 @@ mod tests {
         let node = "node = 'sender'\nlisten = '[::]:1'\nkey = 'k'\ncharter = 'c'\nroot_key = 'r'";
         let endpoint = "[endpoint]\napi = '[::1]:2'\nadmin = '[::1]:3'\ndata = 'd'";
         Ok(Config::parse(&format!("{node}\n{endpoint}\n[endpoint.mesh]\n{settings}"))?.endpoint()?.mesh.clone())
+    }
+
+    #[test]
+    fn no_slip_in_a_config_hides_its_revocations() {
+        let node = "node = 'sender'\nlisten = '[::]:1'\nkey = 'k'\ncharter = 'c'\nroot_key = 'r'";
+        let endpoint = "[endpoint]\napi = '[::1]:2'\nadmin = '[::1]:3'\ndata = 'd'";
+        let good = format!("{node}\n{endpoint}\n[endpoint.tls]\ncertificate = 'c'\nkey = 'k'\nclient_ca = 'a'\n");
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for slip in [&b"readers = ['a'\n"[..], b"revoked = []\n", b"# M\xfcller\n", b"# revoked = ['09']\nfoo\n"] {
+            std::fs::write(&file, [good.as_bytes(), slip, b"revoked = [\n'01', # [old]\n'02']\n"].concat()).unwrap();
+            let mut config = Config::parse(&good).unwrap();
+            config.add_revocations_in(file.path());
+            assert_eq!(config.endpoint.unwrap().tls.unwrap().revoked, ["01", "02"]);
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier}
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{CertificateError, RootCertStore, ServerConfig};
 use x509_parser::oid_registry as oids;
-use x509_parser::prelude::{GeneralName, X509Certificate, X509Error};
+use x509_parser::prelude::{GeneralName, X509Certificate};
 
 use super::far_list::Revocations;
 use super::forms;
@@ -185,15 +185,22 @@ impl Trust {
             || depth > 0 && self.issuers_of(authority).any(|it| self.is_under_revoked(it, depth - 1))
     }
 
-    /// A name alone does not tell, since an authority keeps it when it changes its key. A root has no issuer.
+    /// An authority keeps its name when it changes its key, so signatures choose among namesakes. Not every kind can be
+    /// checked, so all count if none holds.
     fn issuers_of(&self, authority: &CertificateDer<'static>) -> impl Iterator<Item = &CertificateDer<'static>> {
-        let own = parse(authority).ok().filter(|it| it.issuer() != it.subject());
-        self.authorities.iter().filter(move |der| {
-            own.as_ref().zip(parse(der).ok()).is_some_and(|(own, other)| {
-                other.subject() == own.issuer()
-                    && own.verify_signature(Some(other.public_key())) != Err(X509Error::SignatureVerificationError)
-            })
-        })
+        let (mut signers, mut namesakes) = (Vec::new(), Vec::new());
+        for der in &self.authorities {
+            let (Ok(own), Ok(other)) = (parse(authority), parse(der)) else { continue };
+            if other.subject() != own.issuer() || other.public_key() == own.public_key() {
+                continue;
+            }
+            if own.verify_signature(Some(other.public_key())).is_ok() {
+                signers.push(der);
+            } else if own.issuer() != own.subject() {
+                namesakes.push(der);
+            }
+        }
+        if signers.is_empty() { namesakes } else { signers }.into_iter()
     }
 
     /// For a chain that would pass if no authority had expired, and nothing were revoked.

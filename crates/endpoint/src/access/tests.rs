@@ -77,8 +77,8 @@ fn a_root_that_is_revoked_or_has_expired_takes_its_own_branch_along_and_not_its_
         params.not_after = rcgen::date_time_ymd(last_year, 1, 1);
         params
     };
-    let line = |last_year| {
-        let key = || KeyPair::generate().unwrap();
+    let line = |last_year, algorithm| {
+        let key = || KeyPair::generate_for(algorithm).unwrap();
         let root = CertifiedIssuer::self_signed(params("root", last_year), key()).unwrap();
         let branch = CertifiedIssuer::signed_by(params("branch", 4000), key(), &root).unwrap();
         let client = params("client", 4000).signed_by(&key(), &branch).unwrap();
@@ -86,12 +86,30 @@ fn a_root_that_is_revoked_or_has_expired_takes_its_own_branch_along_and_not_its_
         (root.pem() + &branch.pem(), policy::fingerprint(root.der()), credential)
     };
     let (_dir, config, _) = chain();
-    let (new, revoked, expired) = (line(4000), line(4000), line(2000));
+    let (new, revoked, expired) = (
+        line(4000, &rcgen::PKCS_ECDSA_P256_SHA256),
+        line(4000, &rcgen::PKCS_ED25519),
+        line(2000, &rcgen::PKCS_ECDSA_P256_SHA256),
+    );
     for listed in [[&new, &revoked, &expired], [&revoked, &expired, &new]] {
         std::fs::write(&config.client_ca, String::from_iter(listed.map(|it| &*it.0))).unwrap();
         let policy = Policy::load(&TlsConfig { revoked: vec![revoked.1.clone()], ..config.clone() }).unwrap();
         assert_eq!([&new, &revoked, &expired].map(|it| policy.check(&it.2).is_ok()), [true, false, false]);
     }
+}
+
+/// Some true signatures cannot be checked here, such as RSA-PSS with OpenSSL's salt.
+#[test]
+fn a_revoked_root_takes_its_branch_along_although_the_signature_does_not_verify() {
+    let (_dir, config, [client, branch]) = chain_of(&rcgen::PKCS_ECDSA_P256_SHA256);
+    let (other_dir, ..) = chain();
+    let both = std::fs::read_to_string(config.client_ca.with_file_name("both.crt")).unwrap();
+    let listed_branch = &both[both.rfind("-----BEGIN").unwrap()..];
+    let root = std::fs::read_to_string(other_dir.path().join("root.crt")).unwrap();
+    std::fs::write(&config.client_ca, root + listed_branch).unwrap();
+    let credential = Credential::new(&[client, branch]).unwrap();
+    let admits = |revoked| Policy::load(&TlsConfig { revoked, ..config.clone() }).unwrap().check(&credential).is_ok();
+    assert!(admits(Vec::new()) && !admits(vec!["01".to_owned()]));
 }
 
 #[test]

@@ -64,8 +64,11 @@ impl<R: Role> Watch<R> {
     /// One that has caught up goes on alone, as in a planned growth, and so holds this end's only copy.
     fn awaited_restart(&self) -> Option<Finding> {
         let words = "This end has become a group, which this machine joins only at its next start. Restart it.";
-        let finding = if self.lead.borrow().is_running { warning } else { critical };
-        self.papers.awaits_restart().then(|| finding("restart_needed", words.to_owned()))
+        match self.lead.borrow().is_running {
+            true => (self.peers.is_none() && self.papers.charter().is_group(self.node))
+                .then(|| warning("restart_needed", words.to_owned())),
+            false => self.papers.awaits_restart().then(|| critical("restart_needed", words.to_owned())),
+        }
     }
 
     fn unproven(&self) -> Option<Finding> {

@@ -427,6 +427,7 @@ fn a_lone_end_that_loses_its_disk_after_it_has_heard_of_its_group_catches_up_alo
     mesh.start("sender");
     mesh.succeed("send", "second\n");
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\n");
+    wait_until("it asks for its restart", || mesh.get("sender", "/status").1.contains("restart_needed"));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rustix::process::Signal;
 
 use crate::clients::{request, submit};
@@ -360,6 +361,14 @@ fn what_only_a_single_receiver_keeps_is_named_and_stops_the_replacement_of_its_d
     }
     mesh.fail(&format!("scan {}", mesh.at(&["sender"])), "", "the other end's disk has the only copy");
     mesh.succeed(&format!("scan {}", mesh.at(&["receiver"])), "");
+
+    // Only the sender hears of a growth.
+    let keys = crate::groups::RECEIVERS[1..].iter().map(|member| mesh.make_key(member)).join(",");
+    let host = mesh.api("receiver").ip();
+    let [addresses, peers] = [8490..8492, 8492..8495].map(|ports| ports.map(|it| format!("{host}:{it}")).join(","));
+    mesh.succeed(&format!("member grow receiver --keys {keys} --addresses {addresses} --peer-addresses {peers}"), "");
+    mesh.hang_up("sender", "reloaded");
+    mesh.fail(&format!("scan {}", mesh.at(&["sender"])), "", "the other end's disk has the only copy");
 }
 
 #[test]
