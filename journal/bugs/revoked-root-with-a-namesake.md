@@ -6,7 +6,9 @@
 
 **Cause.** An authority's issuer was taken to be the first certificate with the issuer's name. Expiry took the latest of that name.
 
-**Fix.** One function finds the issuers for both, by their signatures. A signature of a kind that cannot be checked counts by its name.
+**Fix.** One function finds the issuers for both. Signatures choose among namesakes, and all of those count if no signature holds.
+
+**Attacked.** The first form dropped an issuer whose signature did not verify, and so let in the clients under an RSA-PSS signature with OpenSSL's salt. It also took an RSA root for the issuer of its ECDSA successor's branch. Both are mended, and in the tests.
 
 **Test.** `a_root_that_is_revoked_or_has_expired_takes_its_own_branch_along_and_not_its_namesakes` in `crates/endpoint/src/access/tests.rs`.
 
