@@ -6,23 +6,13 @@ use std::io;
 use scree_log::Span;
 
 use super::Sender;
-use super::searches::{Direction, Search, Searches};
+use super::searches::{ANSWER_RUNS_MAX, Direction, Placement, Search, Searches, run_with, runs_of};
 use crate::batch::Batch;
 use crate::producers::RequestEnd;
 use crate::{Count, ProducerId, Store};
 
 /// Runs that are remembered, in 5 to 25 MB. Older ones are looked up in the log.
 const RECENT_RUNS_MAX: usize = 1 << 17;
-/// In one answer. A lookup ends with the batch in which it has found so many.
-pub(super) const ANSWER_RUNS_MAX: usize = 256;
-
-/// Consecutive messages of one producer, at consecutive positions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Placement {
-    pub seqs: Span,
-    /// `None` if the sender's log has them no longer.
-    pub first_position: Option<u64>,
-}
 
 /// Belongs to one call. Alternate [`Sender::locate`] with [`Locator::look_up`].
 pub struct Locator {
@@ -118,19 +108,8 @@ impl Recent {
     }
 }
 
-pub(super) fn run_with(runs: &VecDeque<Placement>, seq: u64) -> Option<Placement> {
-    runs.get(runs.partition_point(|run| run.seqs.last < seq)).filter(|run| run.seqs.contains(seq)).copied()
-}
-
 fn request_with(ends: &[RequestEnd], seq: u64) -> Option<Placement> {
     let [before, end] = ends.array_windows().find(|[before, end]| before.seq < seq && seq <= end.seq)?;
     let seqs = Span::new(before.seq + 1, end.seq);
     Some(Placement { seqs, first_position: end.position.checked_sub(seqs.last - seqs.first) })
-}
-
-pub(super) fn runs_of(batch: &Batch) -> impl Iterator<Item = (ProducerId, Placement)> {
-    batch.counts.iter().scan(batch.before.position, |before, &(producer, Count { seq, position, .. })| {
-        let first = std::mem::replace(before, position) + 1;
-        Some((producer, Placement { seqs: Span::new(seq - (position - first), seq), first_position: Some(first) }))
-    })
 }

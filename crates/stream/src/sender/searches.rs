@@ -8,11 +8,21 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use scree_log::{Cursor, Span};
 
-use super::positions::{ANSWER_RUNS_MAX, Placement, run_with, runs_of};
 use crate::batch::Batch;
 use crate::limits::LOOKUP_BYTES;
 use crate::store::invalid;
-use crate::{ProducerId, Store};
+use crate::{Count, ProducerId, Store};
+
+/// In one answer. A lookup ends with the batch in which it has found so many.
+pub(super) const ANSWER_RUNS_MAX: usize = 256;
+
+/// Consecutive messages of one producer, at consecutive positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placement {
+    pub seqs: Span,
+    /// `None` if the sender's log has them no longer.
+    pub first_position: Option<u64>,
+}
 
 /// Clones are handles. No lock is held during a read.
 #[derive(Clone, Default)]
@@ -230,6 +240,17 @@ fn read_for(
         }
     }
     Ok(Span::new(first, cursor.position() - 1))
+}
+
+pub(super) fn run_with(runs: &VecDeque<Placement>, seq: u64) -> Option<Placement> {
+    runs.get(runs.partition_point(|run| run.seqs.last < seq)).filter(|run| run.seqs.contains(seq)).copied()
+}
+
+pub(super) fn runs_of(batch: &Batch) -> impl Iterator<Item = (ProducerId, Placement)> {
+    batch.counts.iter().scan(batch.before.position, |before, &(producer, Count { seq, position, .. })| {
+        let first = std::mem::replace(before, position) + 1;
+        Some((producer, Placement { seqs: Span::new(seq - (position - first), seq), first_position: Some(first) }))
+    })
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
