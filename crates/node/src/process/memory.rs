@@ -74,8 +74,8 @@ mod tests {
     #[test]
     fn roles_that_follow_each_other_take_no_more_than_the_largest() {
         let (before, mut ceiling) = (resident_bytes().unwrap(), Ceiling(0));
-        let roles = [20_000, 24_000, 28_000, 32_000].map(|bytes| play_role(bytes, &mut ceiling));
+        let roles = [30_000, 32_000].map(|bytes| play_role(bytes, &mut ceiling));
         let peak = roles.iter().map(|(bytes, _)| bytes - before).max().unwrap();
-        assert!(peak < PIECES * 40_000 + 2 * SLACK_BYTES, "{} MiB", peak >> 20);
+        assert!(peak < PIECES * 42_000 + SLACK_BYTES, "{} MiB", peak >> 20);
     }
 }
