@@ -186,7 +186,12 @@ def test_single_ends_are_upgraded_and_one_grows(desk):  # noqa: F811
     operator.must("ssh root@10.0.1.1 'cat >> /etc/scree/receiver/config.toml' < kafka")
     for machine in operator.machines.values():
         machine.must("cp /usr/bin/scree /usr/bin/new; mv /usr/bin/new /usr/bin/scree")
-    operator.follow("Upgrade")
+    try:
+        operator.follow("Upgrade")
+    except AssertionError as failure:
+        if "results_thread_main" in str(failure):
+            pytest.xfail("Ansible has crashed between two batches; see docs/known-issues.md")
+        raise
     for machine in operator.machines.values():
         assert machine.run("ls -l /proc/*/exe 2>&1 | grep deleted").returncode == 1
     operator.follow("Kafka groups refused", own={"5000": "1"})
