@@ -9,7 +9,7 @@
 **Fix.** The member's earlier snapshot names the incarnation that wrote them, and the new one lists who wrote each position. An incarnation writes one chain. So if the two agree at a file's end, the stream has had that file,
 which counts as superseded.
 
-**Test.** `a_restored_member_reports_nothing_that_the_stream_has_saved_and_pruned` in `testing/trial/tests/groups/salvage.rs`.
+**Test.** `a_restored_member_reports_nothing_that_the_stream_has_saved_and_pruned` in `testing/trial/tests/groups/salvage.rs`. On real processes the same story gave the warning without the fix, and a good status with it.
 
 **Cost.** Taking a snapshot reads the files that it has set aside in doubt.
 

@@ -11,7 +11,7 @@ use scree_base::NodeId;
 use scree_stream::{Declaration, Role, STREAMS_MAX, Settings};
 use serde::{Deserialize, Serialize};
 
-use crate::{KafkaConfig, StreamConfig, address, input, layout, running_config};
+use crate::{KafkaConfig, StreamConfig, address, input, layout};
 
 /// A smaller number is meant in another unit. A larger one fills the disk, since segments are written in advance.
 const SEGMENT_BYTES: RangeInclusive<u64> = 1 << 10..=4 << 30;
@@ -132,11 +132,6 @@ impl Config {
         ensure!(is_enough, "guarantee_bytes must be at least {GUARANTEE_BYTES_MIN}");
         config.check_addresses()?;
         Ok(config)
-    }
-
-    /// Reads its file again. If that is broken, all stays as it was, but for whatever more it can be seen to revoke.
-    pub fn reload(&mut self) -> Result<()> {
-        running_config::reload(self)
     }
 
     pub(crate) fn add_revocations_in(&mut self, broken: &Path) {

@@ -22,6 +22,7 @@ use crate::key_file::NodeKey;
 use crate::reload_answer::Asker;
 use crate::{
     Config, Standing, charter_file, input, issue_notes, key_file, key_notes, next_key, original, process, published,
+    running_config,
 };
 
 /// A charter that is due for renewal earns one line in the log a day.
@@ -452,7 +453,7 @@ impl Reloader {
 
     fn reload(&mut self) -> Result<()> {
         let mut config = self.config.clone();
-        let reread = self.at_config.run(move || Ok((config.reload(), config)));
+        let reread = self.at_config.run(move || Ok((running_config::reload(&mut config), config)));
         let loaded = reread.and_then(|(loaded, config)| {
             self.config = config;
             loaded

@@ -31,7 +31,7 @@ pub fn load(path: &Path) -> Result<Config> {
     written.placed_at(path)
 }
 
-/// See [`Config::reload`].
+/// Reads its file again. If that is broken, all stays as it was, but for whatever more it can be seen to revoke.
 pub(crate) fn reload(config: &mut Config) -> Result<()> {
     let path = config.path.clone();
     take(&path).map(|taken| *config = taken).inspect_err(|_| {
