@@ -63,7 +63,7 @@ pub use receipt::{BadReceipt, Receipt, signing_site, verify_receipt, verify_rece
 pub use receiver::{Applicant, Appointment, ConfirmError, Place, Receiver, UNDONE};
 pub use recovery::admission::Meeting;
 pub use recovery::overrule::{StopId, Uncovered};
-pub use report::{Report, Setback, State, Stop};
+pub use report::{Report, Setback, State, Stop, WayBack};
 pub use retention::Overreach;
 pub use revision::{Revision, Revisions};
 pub use role::Role;

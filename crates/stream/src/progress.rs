@@ -33,8 +33,10 @@ pub struct Record {
 /// Keeps a name from beginning beyond a rollback.
 #[derive(Clone, Copy, Default)]
 pub struct Bound {
-    /// The first position that the rollback has reached.
+    /// The first position that the rollback may have reached.
     pub first: u64,
+    /// The log had nothing from there on. Otherwise it has kept messages that the name may or may not have had.
+    pub is_exact: bool,
     /// A read without a lease has begun before it. That may have been an operator's look, so it frees no store.
     pub has_had_read: bool,
     /// The last reader has tried to begin beyond it.
@@ -42,7 +44,7 @@ pub struct Bound {
 }
 
 /// A bound's flags are taken off the highest number, which no position reaches.
-const BOUND_FLAGS_MAX: u64 = 3;
+const BOUND_FLAGS_MAX: u64 = 7;
 
 impl Bound {
     fn at(first: u64) -> Bound {
@@ -50,7 +52,8 @@ impl Bound {
     }
 
     pub fn stored(self) -> Option<(u64, u64)> {
-        Some((self.first, u64::MAX - u64::from(self.has_had_read) - 2 * u64::from(self.has_refused)))
+        let flags = u64::from(self.has_had_read) + 2 * u64::from(self.has_refused) + 4 * u64::from(self.is_exact);
+        Some((self.first, u64::MAX - flags))
     }
 }
 
@@ -58,7 +61,7 @@ impl Record {
     /// Until the name's gateway has begun before it, or the name has confirmed it.
     pub fn bound(&self) -> Option<Bound> {
         let (first, flags) = self.fenced.map(|(first, last)| (first, u64::MAX - last))?;
-        let bound = Bound { first, has_had_read: flags & 1 > 0, has_refused: flags & 2 > 0 };
+        let bound = Bound { first, has_had_read: flags & 1 > 0, has_refused: flags & 2 > 0, is_exact: flags & 4 > 0 };
         (flags <= BOUND_FLAGS_MAX && self.confirmed < first).then_some(bound)
     }
 
@@ -224,7 +227,8 @@ impl Progress {
         for record in self.latest.names.values_mut() {
             let confirmed = record.confirmed.min(first.saturating_sub(1));
             let forgotten_through = record.confirmed.max(record.forgotten_through).min(head);
-            let fenced = Bound::at(record.first_undone().map_or(first, |earlier| earlier.min(first))).stored();
+            let first = record.first_undone().map_or(first, |earlier| earlier.min(first));
+            let fenced = Bound { is_exact: first > head, ..Bound::at(first) }.stored();
             *record = Record { confirmed, holder: Some(fence), fenced, forgotten_through, is_rolled_back: true };
         }
     }

@@ -85,8 +85,17 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setback {
     pub reason: String,
-    /// The last that the reader's store may count as done, if that is the trouble.
-    pub position: Option<u64>,
+    /// If the trouble is what the reader's store counts as done.
+    pub way_back: Option<WayBack>,
+}
+
+/// Where a reader's store is to go back to, if it is further.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WayBack {
+    /// A store that goes back to here skips nothing.
+    pub earliest: u64,
+    /// Nor does it repeat anything. Otherwise only its own marks show how much more it has had of this history.
+    pub is_exact: bool,
 }
 
 impl Report {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use scree_api::BootTime;
 use scree_log::{Disk, Span};
-use scree_stream::{ConfirmError, FencingToken, Horizon, Question, ReadError, Receiver, Seen, Store};
+use scree_stream::{ConfirmError, FencingToken, Horizon, Question, ReadError, Receiver, Seen, Store, WayBack};
 use tokio::sync::{Semaphore, watch};
 
 use super::Receiving;
@@ -263,13 +263,11 @@ impl Call {
 
     /// Empty unless a rollback bounds the name's next start.
     async fn way_back(&self, name: &str) -> Result<String, CallError> {
-        let bound = |it: &mut Receiver| it.is_set_back(name).then(|| (it.safe_position(name), it.horizon()));
-        let Some((position, horizon)) = self.drive(bound)? else { return Ok(String::new()) };
+        let bound = |it: &mut Receiver| it.is_set_back(name).then(|| (it.way_back(name), it.horizon()));
+        let Some((way_back, horizon)) = self.drive(bound)? else { return Ok(String::new()) };
         let store = self.service.store.clone();
-        let place = self.off_thread(move || name_place(&store, &horizon, position)).await?;
-        Ok(format!(
-            "After the rollback it must not begin beyond {place}, so set its store back to there if it is further."
-        ))
+        let place = self.off_thread(move || name_place(&store, &horizon, way_back.earliest)).await?;
+        Ok(advise(way_back, &place))
     }
 
     /// A named reader from another history stays refused, whatever it says next.
@@ -283,6 +281,17 @@ impl Call {
             Ok(_) => error.into(),
             Err(deposed) => deposed,
         }
+    }
+}
+
+/// What an operator is to do with a reader's store. `place` names the way's earliest position.
+pub fn advise(way_back: WayBack, place: &str) -> String {
+    match way_back.is_exact {
+        true => format!("It is to go back to {place}, if it is further."),
+        false => format!(
+            "Only its store shows how far it has had the present stream: keep that up to the last of its marks that \
+             `scree read --after` takes, and give that mark to `scree confirm`. No message up to {place} is in doubt."
+        ),
     }
 }
 

@@ -12,7 +12,7 @@ use super::findings::{Finding, critical, warning};
 use super::{SAMPLE_GAP, Watch};
 use crate::driver::Role;
 use crate::lag::{Accepted, ReaderLag};
-use crate::receiving::readers::name_place;
+use crate::receiving::readers::{advise, name_place};
 
 /// Such a client ends with an error, and may not come again. This outlasts the gap between two checks of a monitor.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(300);
@@ -51,7 +51,8 @@ impl<R: Role> Watch<R> {
     }
 
     async fn name_places(&self, report: &Report, store: &Store) {
-        let (positions, store) = (Vec::from_iter(report.setbacks.values().filter_map(|it| it.position)), store.clone());
+        let positions = Vec::from_iter(report.setbacks.values().filter_map(|it| Some(it.way_back?.earliest)));
+        let store = store.clone();
         let horizon = (!positions.is_empty()).then(|| self.driver.inspect(|role, _| role.horizon())).flatten();
         let Some(horizon) = horizon else { return self.samples().places.clear() };
         let name = move || positions.into_iter().map(|it| (it, name_place(&store, &horizon, it))).collect();
@@ -99,10 +100,10 @@ impl<R: Role> Watch<R> {
 }
 
 pub fn refused(report: &Report, places: &BTreeMap<u64, String>) -> Option<Finding> {
-    let known = report.setbacks.iter().map(|(name, Setback { reason, position })| {
-        let place = position.map(|it| places.get(&it).cloned().unwrap_or_else(|| format!("position {it}")));
-        let way_back = place.map(|place| format!(" It is to go back to {place}, if it is further."));
-        format!("Reader {name:?} is refused: {reason}.{}", way_back.unwrap_or_default())
+    let known = report.setbacks.iter().map(|(name, Setback { reason, way_back })| {
+        let place = |position| places.get(&position).cloned().unwrap_or_else(|| format!("position {position}"));
+        let advice = way_back.map(|it| format!(" {}", advise(it, &place(it.earliest))));
+        format!("Reader {name:?} is refused: {reason}.{}", advice.unwrap_or_default())
     });
     let others = report.refusals.iter().filter(|(name, _)| !report.setbacks.contains_key(*name));
     let others = others.map(|(name, overreach): (_, &Overreach)| {

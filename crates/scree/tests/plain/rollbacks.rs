@@ -122,6 +122,37 @@ fn await_refusal(mesh: &Mesh, words: &str) {
     });
 }
 
+/// The rollback is taken to reach back to position 1, although the backup has three that the gateway has carried out.
+#[test]
+fn where_the_way_back_is_not_known_the_stores_own_marks_decide() {
+    let mut plant = Plant::new();
+    for _ in 0..26 {
+        plant.0.succeed("send", "tuesday\n");
+        plant.0.kill("sender");
+        plant.0.start("sender");
+        plant.0.await_ok(&["sender"]);
+    }
+    plant.carry_out("wednesday", 2);
+    plant.restore("first");
+    let (mesh, mut store) = (&plant.0, plant.store());
+    let gateway = |mark: &str| format!("read --as scada --exclusive --marks --after {mark} --exec sh gateway");
+    mesh.fail(&gateway(&plant.mark()), "", "scree reset-reader");
+    await_refusal(mesh, "Only its store shows");
+    assert!(!mesh.status("receiver")["findings"].to_string().contains("go back to"));
+    assert!(mesh.succeed("reset-reader scada", "").contains("Only its store shows"));
+    mesh.succeed("send", "a\nb\nc\n");
+    while !mesh.run(&format!("read --after {}", plant.mark()), "").status.success() {
+        store.pop();
+        fs::write(mesh.path("store"), store.iter().map(|line| format!("{line}\n")).join("")).unwrap();
+    }
+    assert_eq!(store.len(), 3);
+    // Any true mark looks the same, so the gateway's word is not enough.
+    mesh.fail(&gateway(&plant.mark()), "", "up to its mark; give `scree confirm`");
+    mesh.succeed(&format!("confirm --as scada {}", plant.mark()), "");
+    mesh.succeed("reset-reader scada", "");
+    plant.carry_out("friday", 2);
+}
+
 #[test]
 fn the_status_and_the_reset_name_the_way_back_and_no_reader_begins_beyond_it() {
     for options in ["--exclusive --exec sh gateway", ""] {

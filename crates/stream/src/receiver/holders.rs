@@ -97,9 +97,7 @@ impl Receiver {
             || applicant.given_under.is_some_and(|token| self.is_holder(reader, token) == Ok(true));
         match confirmed.max(done) {
             _ if record.is_rolled_back => Err(ConfirmError::RolledBack),
-            start if let Some(first) = record.first_undone().filter(|&it| it <= start) => {
-                Err(ConfirmError::Undone { first })
-            }
+            start if let Some(bound) = record.bound().filter(|it| it.first <= start) => Err(bound.into()),
             start if start < record.forgotten_through => {
                 Err(ConfirmError::Forgotten { first: start + 1, last: record.forgotten_through })
             }

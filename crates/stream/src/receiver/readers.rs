@@ -40,15 +40,18 @@ pub enum ConfirmError {
     Stopped(crate::Stop),
     #[error(
         "the stream was rolled back, so this name's consumers may have carried out messages that are gone; set their \
-         store back to the position that the receiver's status names, and run `scree reset-reader`"
+         store back as the receiver's status says, and run `scree reset-reader`"
     )]
     RolledBack,
     #[error(
-        "{UNDONE} from position {first} on; set it back to position {}, or give `scree confirm` the mark of the last \
-         that it has truly carried out, as an argument",
-        first - 1
+        "{UNDONE} {} give `scree confirm` the mark of the last that it has truly carried out, as an argument",
+        if *is_exact {
+            format!("from position {first} on; set it back to position {}, or", first - 1)
+        } else {
+            "unless it has had all that the stream has up to its mark;".to_owned()
+        }
     )]
-    Undone { first: u64 },
+    Undone { first: u64, is_exact: bool },
     #[error(
         "the receiver's site was lost or restored, so positions {first} to {last} may have been confirmed already; \
          `scree confirm` what is done, or run `scree reset-reader` to have them delivered again"

@@ -3,19 +3,24 @@
 //! After a rollback, a reader can be given the mark of a message that it has never had. So a name does not begin beyond
 //! the rollback until it has confirmed beyond it: on purpose, or after a start before it. That start alone proves nothing,
 //! since an operator's look is just the same.
+//!
+//! That bound errs low. So it is the place to go back to only if the log had nothing beyond it.
 
 use std::collections::BTreeMap;
 
 use super::Receiver;
 use super::readers::ConfirmError;
 use crate::progress::Bound;
-use crate::report::Setback;
+use crate::report::{Setback, WayBack};
 
 impl Receiver {
     /// The last position that the name can have dealt with in this history, as far as the receiver can vouch.
-    pub fn safe_position(&self, reader: &str) -> u64 {
+    pub fn way_back(&self, reader: &str) -> WayBack {
         let record = self.progress.latest(reader);
-        record.first_undone().map_or(record.confirmed, |first| first - 1)
+        match record.bound() {
+            Some(Bound { first, is_exact, .. }) => WayBack { earliest: first - 1, is_exact },
+            None => WayBack { earliest: record.confirmed, is_exact: false },
+        }
     }
 
     /// Whether the name must not begin beyond that.
@@ -25,8 +30,8 @@ impl Receiver {
 
     /// A program's own store says that it has carried out all up to `position`.
     pub fn check_done(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
-        let checked = self.progress.latest(reader).first_undone().filter(|&first| position >= first);
-        self.note_turned_away(reader, checked.map_or(Ok(()), |first| Err(ConfirmError::Undone { first })))
+        let checked = self.progress.latest(reader).bound().filter(|bound| position >= bound.first);
+        self.note_turned_away(reader, checked.map_or(Ok(()), |bound| Err(bound.into())))
     }
 
     /// The same from a reader without a lease, which has got to `position` from a store that was at `stored`. Unless it
@@ -74,8 +79,8 @@ impl Receiver {
         let setback = |name: &String| {
             let reason = self.standing_refusal(name)?;
             let must_go_back = !matches!(reason, ConfirmError::Forgotten { .. } | ConfirmError::MayBeFenced { .. });
-            let position = (must_go_back && self.progress.is_judged).then(|| self.safe_position(name));
-            Some((name.clone(), Setback { reason: reason.to_string(), position }))
+            let way_back = (must_go_back && self.progress.is_judged).then(|| self.way_back(name));
+            Some((name.clone(), Setback { reason: reason.to_string(), way_back }))
         };
         self.confirmations().keys().filter_map(setback).collect()
     }
@@ -93,10 +98,16 @@ impl Receiver {
         (awaits_gateway || last.is_some() || refusing.is_some()).then_some(())?;
         match (last, self.forgotten_confirmations(reader)) {
             _ if record.is_rolled_back => Some(ConfirmError::RolledBack),
-            _ if let Some(Bound { first, .. }) = refusing => Some(ConfirmError::Undone { first }),
+            _ if let Some(bound) = refusing => Some(bound.into()),
             (_, Some(span)) => Some(ConfirmError::Forgotten { first: span.first, last: span.last }),
             (Some(&ConfirmError::MayBeFenced { confirmed }), _) if confirmed == record.confirmed => last.cloned(),
             _ => None,
         }
+    }
+}
+
+impl From<Bound> for ConfirmError {
+    fn from(Bound { first, is_exact, .. }: Bound) -> ConfirmError {
+        ConfirmError::Undone { first, is_exact }
     }
 }

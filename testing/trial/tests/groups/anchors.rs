@@ -488,9 +488,10 @@ fn check_that_a_standby_repeats_nothing(world: &mut World, unconfirmed: u64, is_
     let refusal = ConfirmError::Forgotten { first: last + 1 - unconfirmed, last };
     assert_eq!(start_after(world, 0), if unconfirmed == 0 { Ok(last + 1) } else { Err(refusal) });
     // Where the rollback may have brought back other messages, a gateway's word takes an operator's confirmation.
-    let first = machine::<Receiver>(world).safe_position(READER) + 1;
+    let first = machine::<Receiver>(world).way_back(READER).earliest + 1;
     if is_in_doubt {
-        assert_eq!((start_after(world, last), first), (Err(ConfirmError::Undone { first }), last + 1 - unconfirmed));
+        let refusal = ConfirmError::Undone { first, is_exact: false };
+        assert_eq!((start_after(world, last), first), (Err(refusal), last + 1 - unconfirmed));
         let mark = Seen { position: last, digest: ShortDigest([0; 16]) };
         machine::<Receiver>(world).handle_confirm_after(READER, last, Some(mark)).unwrap();
     }
