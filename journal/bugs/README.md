@@ -16,7 +16,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | loss | [a Kafka consumer that reconnects while it asks for the latest offset begins late](../readers-starts.md) | `test_a_kafka_consumer_that_reconnects_is_told...` | nothing in its second question shows that it is a repeat |
 | loss | [what only a single receiver keeps has one copy while the status is 0](single-copy-passes-for-redundant.md) | **none** that fails | the status names it, and the scan fails |
 | loss, as a limit | [a cut-off sender, or a replaced majority, accepts what is never output](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | it was never reported as saved, and can be salvaged |
-| loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | **none** | not tried: a neighbour could keep an end's last signed position |
+| loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | `user/both-ends-restored-whole-reuse-positions.py` | [designed](both-ends-restored-whole.md), and not built |
 | loss, as a limit | [kafka-python goes on behind an expired record](kafka-producer-goes-on-after-a-failed-record.md) | `test_kafka_python_saves_nothing_behind...` | the record never reaches Scree |
 | loss, by an option | [with `allow_plain_counts`, another program's message passes for a caller's own](plain-counts-pass-for-the-callers-own.md) | `nor_is_it_if_plain_counts_are_allowed` | the option is off by default |
 | loss, as a limit | [SIGKILL cuts the last line in a file](killed-read-cuts-a-line-in-a-file.md) | `test_sigkill_leaves_no_part_of_a_line_in_a_file` | the next read refuses to append |
