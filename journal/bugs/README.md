@@ -267,6 +267,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A member that had lost power stayed unheard behind a gRPC proxy](rebooted-member-stays-unheard.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
 - [The status gave out a lower bound as the way back, so commands were repeated](way-back-was-only-a-bound.md)
+- [`scree salvage --config` missed a stopped sender's unsaved messages](salvage-by-config-misses-unsaved.md)
 - [`scree salvage` refused a member's anchor](salvage-refuses-a-members-anchor.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)

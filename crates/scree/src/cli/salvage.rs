@@ -26,7 +26,8 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("source").required(true).multiple(true)))]
 pub struct Salvage {
-    /// The config.toml of the sender machine whose status says `set_aside`. It may keep running
+    /// The config.toml of the sender machine whose status says `set_aside`. It may keep running. If it has stopped, its
+    /// data folder and its anchor are read too
     #[arg(long, group = "source")]
     config: Option<PathBuf>,
     /// The data folder or the anchor of a sender machine that has stopped, or an `.aside` file. Nothing there is changed
@@ -66,8 +67,7 @@ impl Salvage {
     pub fn run(mut self) -> Result<()> {
         self.admins.select(self.stream.as_deref());
         let mut leftovers = Leftovers::default();
-        let set_aside = self.config.as_deref().map(|config| SetAside::read(&self.load(config)?, &mut leftovers));
-        let set_aside = set_aside.transpose()?;
+        let set_aside = self.config.as_deref().map(|config| self.read_machine(config, &mut leftovers)).transpose()?;
         let mut has_source = set_aside.is_some();
         for path in &self.paths {
             let path = &self.within(path);
@@ -115,11 +115,18 @@ impl Salvage {
         Ok(())
     }
 
-    /// As it is for the chosen stream.
-    fn load(&self, config: &Path) -> Result<Config> {
+    /// A sender that runs has set aside all that it will not deliver. One that has stopped has had no chance to.
+    fn read_machine(&self, config: &Path, leftovers: &mut Leftovers) -> Result<SetAside> {
         let config = Config::load(config)?;
         note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
-        config.stream(self.stream.as_deref().unwrap_or(MAIN)).config()
+        let stream = config.stream(self.stream.as_deref().unwrap_or(MAIN));
+        let set_aside = SetAside::read(&stream.config()?, leftovers)?;
+        if !folder::is_locked(&set_aside.folder) {
+            for path in [&set_aside.folder, &stream.anchor()?] {
+                leftovers.add_folder(view(path)?).with_context(|| format!("cannot read {}", path.display()))?;
+            }
+        }
+        Ok(set_aside)
     }
 
     /// The chosen stream's folder, if `path` is one of `main`'s that has it.

@@ -86,6 +86,21 @@ fn a_replaced_senders_messages_get_in_as_they_were_unless_they_were_resent_or_th
     mesh.fail("salvage --config receiver/config.toml", "", "only a sender accepts");
 }
 
+#[test]
+fn the_config_of_a_stopped_sender_stands_for_its_data_folder_and_its_anchor() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    FIRST_RELAYS.into_iter().for_each(|relay| mesh.kill(relay));
+    accept_unsaved(&mesh, "sender", ("--resume desk", "open 1\nopen 2\n"), 3);
+    replace_sender(&mut mesh);
+    mesh.succeed("send", "second\n");
+    for name in ["config.toml", "charter"] {
+        fs::copy(mesh.path("sender").join(name), mesh.path("old").join(name)).unwrap();
+    }
+    mesh.succeed(&format!("salvage --config old/config.toml --submit {}", mesh.at(&["sender"])), "");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\nopen 1\nopen 2\n");
+}
+
 /// The file that was still being written has no positions in its name.
 #[test]
 fn a_message_that_has_rotted_is_not_passed_over_in_silence_and_gets_in_from_the_anchor() {
