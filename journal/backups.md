@@ -13,7 +13,7 @@ The manual explained restoring, but not how to get a backup. A start survives wh
 | Snapshots of the file system | They work, but not every site has them, and nothing checks them |
 | **Copy in passes, and try a start on the copy** | Sealed files never change, so each pass takes only what is new. The test of a copy is the code that will open it |
 
-Within a pass the checkpoint is read first and the open files last, which is the reverse of the order in which they are written. A pass counts only if no open file was sealed under it.
+Within a pass the checkpoint is read first and the open files last, which is the reverse of the order in which they are written. A member's register of notes [follows even those](bugs/backup-of-a-busy-member-fails.md). A pass counts only if no open file was sealed under it.
 
 The anchor is left out. A backup of it could only be used to restore it, which would hide that the stream had gone further.
 

@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::load::Load;
-use crate::mesh::{Mesh, lines, wait_until};
+use crate::mesh::{Mesh, Process, lines, wait_until};
 
 /// Gives the last position that it has.
 fn back_up(mesh: &Mesh, node: &str, folder: &str) -> u64 {
@@ -37,6 +37,27 @@ fn a_backup_under_load_is_whole_and_has_all_that_was_synced_before_it() {
             assert!(back_up(&mesh, node, &format!("backup-{round}")) >= saved, "{node}");
             load.flows();
         }
+    }
+}
+
+/// Each confirmation is a note between two batches.
+#[test]
+fn so_is_that_of_a_member_while_a_named_reader_confirms() {
+    let mut mesh = Mesh::init_with_members(3);
+    for node in RECEIVERS {
+        mesh.configure(node, |config| config.endpoint.as_mut().unwrap().stream.readers = vec!["scada".into()]);
+    }
+    mesh.start_groups();
+    let load = Load::start(&mesh, "");
+    let _reader = Process::start(&mesh, "read --as scada --marks --follow --exec sed -u s/[[:space:]].*//");
+    let confirmed = || RECEIVERS.iter().filter_map(|node| mesh.status(node)["confirmed_through"].as_u64()).max();
+    for (round, node) in RECEIVERS.iter().cycle().take(6).enumerate() {
+        let before = confirmed();
+        wait_until("it confirms", || confirmed() > before);
+        let saved = position(&mesh, node, "saved_through");
+        assert!(back_up(&mesh, node, "backup") >= saved, "{round}");
+        fs::remove_dir_all(mesh.path("backup")).unwrap();
+        load.flows();
     }
 }
 

@@ -198,6 +198,7 @@ fn copy_bytes(from: &Path, to: &Path) -> io::Result<()> {
 
 impl Mirror<'_> {
     /// The endpoint writes its log first and its checkpoint last. Read in the other order, they are as after a crash.
+    /// A member's notes come last of all, since a batch counts as damage without the notes that were written before it.
     ///
     /// Says whether the copy has the log's end, which it misses if an open file was sealed in the meantime.
     fn pass(&mut self) -> Result<bool> {
@@ -210,12 +211,13 @@ impl Mirror<'_> {
         for (name, _) in self.files.extract_if(.., is_gone) {
             fs::remove_file(self.copy.join(&name)).with_context(|| format!("cannot remove the copy of {name}"))?;
         }
-        names.iter().filter(|name| !is_segment(name)).try_for_each(|name| self.update(name))?;
+        let has_notes = |name: &&String| name.starts_with("raft");
+        names.iter().filter(|name| !is_segment(name) && !has_notes(name)).try_for_each(|name| self.update(name))?;
         let mut segments = folder::list(self.source)?;
         segments.retain(is_segment);
         // The oldest are the first to be pruned, and those that are open follow all others.
         segments.sort_by_key(|name| (name.ends_with(".open"), name.clone()));
-        segments.iter().try_for_each(|name| self.update(name))?;
+        segments.iter().chain(names.iter().filter(has_notes)).try_for_each(|name| self.update(name))?;
         Ok(segments.iter().all(|name| !name.ends_with(".open") || self.files.contains_key(name)))
     }
 
