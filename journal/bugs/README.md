@@ -189,6 +189,7 @@ A bug is fixed unless it is [listed above](#open).
 - [Messages were pruned up to some seconds early](ages-run-ahead-by-seconds.md)
 - [Backfilled messages stayed for twice `keep_seconds`](backfilled-messages-outlast-keep-seconds.md)
 - [The backup of a member failed while a named reader confirmed](backup-of-a-busy-member-fails.md)
+- [The backup of a member that was cut off passed for whole](backup-of-a-cut-off-member-passes.md)
 - [A backup shared its blocks with the log](backup-shares-its-blocks-with-the-log.md)
 - [Lines that `scree read` cannot take back](beyond-the-pipe.md)
 - [A viewer's roll call could hide an objection to a change](census-hides-an-objection.md)

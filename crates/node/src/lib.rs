@@ -15,6 +15,7 @@ pub mod errand;
 pub mod expiry;
 pub mod folder;
 mod identity;
+pub mod in_touch;
 pub mod input;
 pub mod issue_notes;
 mod kafka_config;

@@ -4,6 +4,7 @@
 //! for no viewer as for a hundred.
 
 mod answers;
+mod backups;
 mod clients;
 mod condition;
 mod findings;
@@ -22,6 +23,7 @@ mod verdict;
 mod watched;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::os::unix::net::UnixListener;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -36,7 +38,7 @@ use scree_node::census::{Census, Turnout};
 use scree_node::checkup::{Checkup, Overview};
 use scree_node::expiry::unix_s;
 use scree_node::process::advice_for;
-use scree_node::{Config, reload};
+use scree_node::{Config, in_touch, reload};
 use scree_stream::{Endpoint, Machine, Report, State};
 use serde::Serialize;
 use tokio::sync::{broadcast, oneshot, watch};
@@ -98,6 +100,8 @@ pub struct Watch<R> {
     kafka_crowding: Crowding,
     samples: Mutex<Samples>,
     peers: Option<Arc<Peers>>,
+    /// A member's, until the watch runs.
+    backups: Mutex<Option<UnixListener>>,
     answers: broadcast::Sender<(u64, Answer)>,
     /// The last that was gathered. It is locked while the next is.
     evidence: tokio::sync::Mutex<Option<Evidence>>,
@@ -169,7 +173,9 @@ impl<R: Role> Watch<R> {
             places: Default::default(),
             waits: Waits::default(),
         });
-        let noted = papers.clone();
+        let (noted, peers) = (papers.clone(), driver.inspect(|role, _| role.leadership().peers.clone()));
+        let backups = peers.as_ref().map(|_| in_touch::listen(&endpoint.data)).transpose();
+        let backups = backups.inspect_err(|error| tracing::warn!("a backup cannot ask how this member is: {error}"));
         Ok(Arc::new(Watch {
             shown_stop: ShownStop::open(config)?,
             readers: endpoint.stream.readers.iter().cloned().collect(),
@@ -180,7 +186,8 @@ impl<R: Role> Watch<R> {
             node: papers.charter().node,
             papers,
             lead: driver.inspect(|role, _| role.leadership().subscribe()),
-            peers: driver.inspect(|role, _| role.leadership().peers.clone()),
+            peers,
+            backups: backups.unwrap_or_default().into(),
             answers: broadcast::Sender::new(ANSWERS_MAX),
             evidence: None.into(),
             driver,
@@ -207,6 +214,9 @@ impl<R: Role> Watch<R> {
     /// The part that each stream needs for itself.
     pub async fn run_for_stream(self: Arc<Self>, mesh_endpoint: Handle<MeshEndpoint>, clients: Handles) {
         tokio::spawn(self.clone().answer_far_end());
+        if let Some(listener) = self.backups.lock().expect("nothing panics under this lock").take() {
+            tokio::spawn(self.clone().answer_backups(listener));
+        }
         let watch = self.clone();
         tokio::spawn(async move { watch.shown_stop.keep_file().await });
         let mut ticks = tokio::time::interval(SAMPLE_GAP);

@@ -61,6 +61,18 @@ fn so_is_that_of_a_member_while_a_named_reader_confirms() {
     }
 }
 
+#[test]
+fn the_backup_of_a_member_that_has_lost_touch_fails_and_can_be_restored() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", &lines(1..=10));
+    let [leader, follower, alone] = mesh.await_whole(RECEIVERS);
+    wait_until("it has them all", || position(&mesh, alone, "synced_through") == 10);
+    [leader, follower].into_iter().for_each(|node| mesh.kill(node));
+    wait_until("it knows", || mesh.status(alone)["group"]["leader"].is_null());
+    mesh.fail(&format!("backup --config {alone}/config.toml backup"), "", "not keeping up with its group");
+    assert!(mesh.succeed("backup --verify backup", "").contains("whole at positions 1 to 10"));
+}
+
 /// The other end has lost its disks, so every message must come from the backup.
 #[test]
 fn one_backup_of_either_end_gives_back_the_stream() {

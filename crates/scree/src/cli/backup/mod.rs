@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use itertools::Itertools;
-use scree_node::{Config, folder, output};
+use scree_node::{Config, folder, in_touch, output};
 use scree_node::{SiteStream, SiteStreams};
 use scree_stream::MAIN;
 
@@ -108,6 +108,14 @@ fn take(config: &Config, target: &Path, others: Vec<String>) -> Result<()> {
     // It has all messages.
     let created = DirBuilder::new().recursive(true).mode(0o700).create(target);
     created.with_context(|| format!("cannot create {}", target.display()))?;
+    // The copy is taken in any case, since it may be the best that is left.
+    let is_in_touch = in_touch::ask(&data);
     copy::take(config.node.end(), &endpoint.stream, &data, target, others)?;
-    output::sync(target)
+    output::sync(target)?;
+    ensure!(
+        is_in_touch != Some(false),
+        "this member is not keeping up with its group, so the backup may lack any number of the newest messages. What \
+         it has can be restored, but back up a member that `scree status` shows to lead or follow"
+    );
+    Ok(())
 }
