@@ -23,3 +23,6 @@ Ignoring the stranded end instead would have left a backup that a start takes fo
 ## Cost
 
 A compaction takes notes out of the register about once a second, and spoils a pass that it falls into. So one of the 20 passes must take less than that.
+
+On a machine with over 15 runnable threads to each core, `a_backup_under_load_is_whole...` failed with the same words, both before this fix and after it, then at a single receiver.
+Its files of 64 KiB are probably sealed under every pass. That was not traced.
