@@ -17,7 +17,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | loss | [after a rollback, a look still frees a pipeline whose client is of 0.6.0](look-frees-a-pipeline.md), or plain gRPC without `from_store` | **none** | mended for this version's clients, at the cost of a refusal before the first confirmation |
 | loss | [what only a single receiver keeps has one copy while the status is 0](single-copy-passes-for-redundant.md) | **none** that fails | the status names it, and the scan fails |
 | loss, as a limit | [a cut-off sender, or a replaced majority, accepts what is never output](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | it was never reported as saved, and can be salvaged |
-| loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | **none** | not tried: a neighbour could keep an end's last signed position |
+| loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | `user/both-ends-restored-whole-reuse-positions.py` | [designed](both-ends-restored-whole.md), and not built |
 | loss, as a limit | [kafka-python goes on behind an expired record](kafka-producer-goes-on-after-a-failed-record.md) | `test_kafka_python_saves_nothing_behind...` | the record never reaches Scree |
 | loss, by an option | [with `allow_plain_counts`, another program's message passes for a caller's own](plain-counts-pass-for-the-callers-own.md) | `nor_is_it_if_plain_counts_are_allowed` | the option is off by default |
 | loss, as a limit | [SIGKILL cuts the last line in a file](killed-read-cuts-a-line-in-a-file.md) | `test_sigkill_leaves_no_part_of_a_line_in_a_file` | the next read refuses to append |
@@ -199,6 +199,8 @@ A bug is fixed unless it is [listed above](#open).
 - [`stream adopt` gave the receiver the sender's retention](adopt-gives-the-receiver-the-senders-retention.md)
 - [Messages were pruned up to some seconds early](ages-run-ahead-by-seconds.md)
 - [Backfilled messages stayed for twice `keep_seconds`](backfilled-messages-outlast-keep-seconds.md)
+- [The backup of a member failed while a named reader confirmed](backup-of-a-busy-member-fails.md)
+- [The backup of a member that was cut off passed for whole](backup-of-a-cut-off-member-passes.md)
 - [A backup shared its blocks with the log](backup-shares-its-blocks-with-the-log.md)
 - [Lines that `scree read` cannot take back](beyond-the-pipe.md)
 - [A viewer's roll call could hide an objection to a change](census-hides-an-objection.md)
@@ -286,6 +288,8 @@ A bug is fixed unless it is [listed above](#open).
 - [A tunnel delivered a command 16 s late behind other short writes](tunnel-forgives-a-commands-wait.md)
 - [A tunnel resets transfers on a slow line (partly fixed)](tunnel-resets-transfers-on-a-slow-line.md)
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
+- [The status gave out a lower bound as the way back, so commands were repeated](way-back-was-only-a-bound.md)
+- [`scree salvage --config` missed a stopped sender's unsaved messages](salvage-by-config-misses-unsaved.md)
 - [`scree salvage` refused a member's anchor](salvage-refuses-a-members-anchor.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)

@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 
 use crate::groups::{RECEIVERS, SENDERS};
 use crate::load::Load;
-use crate::mesh::{Mesh, lines, wait_until};
+use crate::mesh::{Mesh, Process, lines, wait_until};
 
 /// Gives the last position that it has.
 fn back_up(mesh: &Mesh, node: &str, folder: &str) -> u64 {
@@ -38,6 +38,39 @@ fn a_backup_under_load_is_whole_and_has_all_that_was_synced_before_it() {
             load.flows();
         }
     }
+}
+
+/// Each confirmation is a note between two batches.
+#[test]
+fn so_is_that_of_a_member_while_a_named_reader_confirms() {
+    let mut mesh = Mesh::init_with_members(3);
+    for node in RECEIVERS {
+        mesh.configure(node, |config| config.endpoint.as_mut().unwrap().stream.readers = vec!["scada".into()]);
+    }
+    mesh.start_groups();
+    let load = Load::start(&mesh, "");
+    let _reader = Process::start(&mesh, "read --as scada --marks --follow --exec sed -u s/[[:space:]].*//");
+    let confirmed = || RECEIVERS.iter().filter_map(|node| mesh.status(node)["confirmed_through"].as_u64()).max();
+    for (round, node) in RECEIVERS.iter().cycle().take(6).enumerate() {
+        let before = confirmed();
+        wait_until("it confirms", || confirmed() > before);
+        let saved = position(&mesh, node, "saved_through");
+        assert!(back_up(&mesh, node, "backup") >= saved, "{round}");
+        fs::remove_dir_all(mesh.path("backup")).unwrap();
+        load.flows();
+    }
+}
+
+#[test]
+fn the_backup_of_a_member_that_has_lost_touch_fails_and_can_be_restored() {
+    let mut mesh = Mesh::running_groups();
+    mesh.succeed("send", &lines(1..=10));
+    let [leader, follower, alone] = mesh.await_whole(RECEIVERS);
+    wait_until("it has them all", || position(&mesh, alone, "synced_through") == 10);
+    [leader, follower].into_iter().for_each(|node| mesh.kill(node));
+    wait_until("it knows", || mesh.status(alone)["group"]["leader"].is_null());
+    mesh.fail(&format!("backup --config {alone}/config.toml backup"), "", "not keeping up with its group");
+    assert!(mesh.succeed("backup --verify backup", "").contains("whole at positions 1 to 10"));
 }
 
 /// The other end has lost its disks, so every message must come from the backup.
