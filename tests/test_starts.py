@@ -1,8 +1,10 @@
 """A reader begins with the oldest message, now, or at a time."""
 
 import json
+import os
 import shutil
 import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -315,3 +317,9 @@ def test_a_kafka_consumer_that_reconnects_is_told_the_end_of_its_first_question(
     fill(site, 10)
     if site.bare("receiver").offset_at(LATEST) != (0, 3):
         pytest.fail("it begins behind what was sent since")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the script cuts a link in namespaces of its own")
+def test_describe_names_no_end_short_of_what_was_read_from_a_lost_machine():
+    script = Path(__file__).parent / "mended/describe-after-a-lost-machine.py"
+    subprocess.run([sys.executable, script], env=os.environ | {"BIN_DIR": str(PROGRAMS)}, check=True)

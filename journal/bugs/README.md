@@ -17,11 +17,12 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | loss | [after a rollback, a look still frees a pipeline whose client is of 0.6.0](look-frees-a-pipeline.md), or plain gRPC without `from_store` | **none** | mended for this version's clients, at the cost of a refusal before the first confirmation |
 | loss | [what only a single receiver keeps has one copy while the status is 0](single-copy-passes-for-redundant.md) | **none** that fails | the status names it, and the scan fails |
 | loss, as a limit | [a cut-off sender, or a replaced majority, accepts what is never output](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | it was never reported as saved, and can be salvaged |
-| loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | `user/both-ends-restored-whole-reuse-positions.py` | [designed](both-ends-restored-whole.md), and not built |
+| loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | `operator/both-ends-restored-whole-reuse-positions.py` | [designed](both-ends-restored-whole.md), and not built |
 | loss, as a limit | [kafka-python goes on behind an expired record](kafka-producer-goes-on-after-a-failed-record.md) | `test_kafka_python_saves_nothing_behind...` | the record never reaches Scree |
 | loss, by an option | [with `allow_plain_counts`, another program's message passes for a caller's own](plain-counts-pass-for-the-callers-own.md) | `nor_is_it_if_plain_counts_are_allowed` | the option is off by default |
 | loss, as a limit | [SIGKILL cuts the last line in a file](killed-read-cuts-a-line-in-a-file.md) | `test_sigkill_leaves_no_part_of_a_line_in_a_file` | the next read refuses to append |
 | loss, as a limit | [the only copy goes](../../docs/promises.md#limits-of-any-system), as an unsaved message with a single sender's machine | **none** | groups keep a second |
+| loss, as a limit | a sender's new site lists only the newest 32 convictions of a key | **none** | not tried |
 | wrong | [a program of another user outlives a killed read](programs-slip-from-the-warden.md), and so does a process group that is under 0.1 s old when the warden is killed too | **none** | mended for both processes together; the rest takes privileges |
 | wrong | [a filter, a stop of both processes or another writer defeats the take-back from a pipe](beyond-the-pipe.md) | `BEYOND_THE_PIPE` in `tests/test_leases.py` | exclusive reads have no pipe any more |
 | wrong | [kafkajs reorders overlapping sends under long retry times](kafkajs-retry-reorders-records.md) | `test_a_send_that_sleeps_through_the_probe...` | a refusal would end every correct kafkajs producer |
@@ -34,14 +35,18 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | security | [a producer's checksums confirm guesses at pruned messages](../comparing-repeats.md#guesses-at-pruned-messages) | `nor_does_a_names_last_one` | `checksums` heeds `keep_seconds`; to compare a repeat is to test a guess |
 | security | [a node that is resumed from a snapshot of its memory repeats itself](memory-snapshot-repeats-serials.md) until its clock is right | **none** that fails | partly mended |
 | security | [a restored group shares its stored messages with a member that was withdrawn by hand](restored-group-shares-its-log-with-a-retired-member.md), if all who know are silent | `nor_if_they_are_silent_and_it_has_never_stopped` | mended if any of them answers; the rest looks like a move beside a dead relay |
-| security | [an end without the `revoked` list admits revoked clients until it hears the other end](end-without-the-list-admits-revoked-clients.md) | `nor_should_it_admit_them_before_it_has_heard_the_other` | mended once they have a session, if they have the same `client_ca` |
+| security | [an end without the `revoked` list admits revoked clients](end-without-the-list-admits-revoked-clients.md) | `an_end_without_the_list_should_refuse...` | it warns now; obeying the other end's list was a worse hole, and a list that the offline CA signs is untried |
 | security, as a limit | [no forward secrecy](../membership-lineage.md) | **none** | not tried; it needs a fresh exchange in the ends' handshake |
 | security, as a limit | [spoofed repair symbols, copied passes and a shared UDP port](spoofed-datagrams-and-copied-passes.md) | three, named there | tags and a guard on the port were tried as prototypes, and changing passes were not |
 | slow | [memory still grows after 30 minutes of a moving attack, lone stalls reach 0.7 s, and a robbed sender falls behind](../steady-state.md#the-targets) | **none**; `bench/soak` measures it | trace the stalls near 400, 820 and 1,640 s |
 | slow | [a restart under attack stops a single end's stream for 4 to 5 s](../restart-as-a-pause.md) | **none**; `bench/limits restarts` measures it | 0.7 to 1.0 s was built, and let a retired key in |
 | slow | [packets that wait in the sender's own line are sent again](../repeats.md#drawn-meshes) | **none** | traced on three drawn meshes; not tried |
 | slow | [the busiest producer waits longest at a full window](../line-at-a-full-window.md) | **none** | the sender cannot see its backlog |
-| stop | what independent tests have found at the limits, between members, in the mesh and in the runbooks | the scripts in `tests/open_bugs`; [known issues](../../docs/known-issues.md) describes each | not tried |
+| stop | a member that returns beside a dead link between the others is not elected, if it crashed as leader, is far behind or has lost its disk | `operator/crashed-leader-beside-a-dead-link-stops-a-group.py` | mended for a clean stop; `sound_after` can neither cut a replaced end nor fill from beyond the tail |
+| stop | [a moved member cannot excuse another beside a dead relay](restored-group-shares-its-log-with-a-retired-member.md); **new with a fix** | `operator/moved-member-cannot-excuse-beside-a-dead-relay.py` | it heeds no frames, and so hears no majority |
+| stop | a retired end that still runs draws Kafka's clients and HAProxy, and after a new root key Scree's own; that is **worse with a fix** | `operator/new-root-key-sends-clients-to-a-retired-sender.py` | compare serials only under one root |
+| stop | [after a rollback, a pipeline that confirms each mark by a command of its own is refused](look-frees-a-pipeline.md); **new with a fix** | `operator/one-new-command-has-a-pipeline-refused.py` | the old bug was a skip, and each mend that was thought of allows that again |
+| stop | a tunnel resets transfers on the slowest lines | `operator/tunnel-resets-transfers-on-a-busy-line.py` | eased |
 | stop | [Kafka reads nothing from a receiver that has restarted without a sender](kafka-reads-nothing-without-a-sender.md), and [new groups are refused needlessly](new-kafka-groups-are-refused-needlessly.md) | in `tests/test_kafka_offsets.py` and `tests/test_kafka_starts.py` | |
 | stop | [further streams wait for `main`](../streams-in-groups.md#a-site-without-main) while it has no leader, and for 10 s if its volume hangs at a start | **none** | needs an election for the site itself |
 | stop | [kafkajs with its default `maxRetryTime` waits up to 70 s](kafkajs-retry-reorders-records.md) | `test_a_chained_producer_with_the_default_pauses...` | going on could reorder |
@@ -91,7 +96,11 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 
 **Suspected or seen once, and without a test:**
 
-- By reading: a `Read` whose request has over 4 KiB holds 768 KiB of the budget for long requests until it ends, and a call that was refused for memory may queue a window of frames uncharged.
+- Seeds 8589935233 ("pruned early", by 5 ms) and 8589935678 (stalled as `Unvouched`) of the trial failed at 218ece08. Neither was traced.
+- By reading: `is_cramped` stays set after room returns, so a later stall of the backfill might let messages age. A receiver that cannot read its own only copy lets it age. `scree vouch` after `keep_seconds` prunes the only copy at once, and says so only afterwards.
+- By reading: a node that starts itself again takes a config that is cut short but parses. Spare UDP ports have no filter for floods. Behind a gRPC proxy, a client may stay at a former leader. `scree scan` judges the single copy by a status from before its reading.
+- Seen once: two restarts during a growth from three to five stopped the group; an overrule of a second stream failed with "leads no group"; a stream stayed stopped after both ends were restored from before its `stream add`.
+- `a_backup_under_load...` failed with "changes faster than it can be copied" at a load of over 100 on eight cores, before and after the fixes to backups.
 - On an overloaded disk, `storm_of_disks`, `evacuation::of_a_single_sender` and `members_that_have_led_forget_the_window_that_was_full` each gave up after 60 s. They pass on a quiet one. So does `test_throwaway_groups_make_way...`, which failed twice on crowded cores. None had a fix of its own.
 - Seed 8589934773 of the groups' trial stalls at [a needless demand for bookmarks](first-session-demands-bookmarks-needlessly.md#another-way-to-it). Seed 8589934592 once stopped as `Outdated`, and now passes, with no known cause.
 - [A story about the time since a backup](../changed-tests/time-since-a-backup.md) failed before it was narrowed. That was not traced.

@@ -5,7 +5,7 @@
 ## How it shows
 
 Both ends get their data folders and their anchors back from one moment. They agree with each other, so the stream goes on from there, and the status is 0.
-`tests/open_bugs/user/both-ends-restored-whole-reuse-positions.py` shows it, with relays that run throughout.
+`tests/open_bugs/operator/both-ends-restored-whole-reuse-positions.py` shows it, with relays that run throughout.
 
 ## What cannot work
 

@@ -6,12 +6,12 @@
 
 **Cause.** Only the members of one group compared their lists.
 
-**Fix.** In each session, the ends' leaders tell each other their own lists, in the notes that also carry evidence. If their `client_ca` is the same, each refuses whom either lists, and both warn
-`revoked_differs` until the lists agree. Neither passes on the other's entries, so an entry can still be taken back. An end of 0.6.0 drops the note.
+**Still open, but no longer silent.** In each session, the ends' leaders tell each other a digest of their lists, in the notes that also carry evidence. If their `client_ca` is the same, both warn
+`revoked_differs` until the lists agree. An end of 0.6.0 drops the note. Ends with different authorities are not compared, since one number can mean two certificates there.
 
-**What is left.** The other end's list is only in memory, so a revoked client can get in between a start or a failover and that note. Holding all clients until the note has come would shut the operator out
-whenever the mesh is down, and for good beside an end of 0.6.0. Storing the list would not help the restored end that this is about. Ends with different authorities are not compared, since one number can mean two certificates there.
+**A fix that was undone.** Each end also refused whom the other listed. An independent test showed that the holder of one end's key could then shut the operator out of the other, and so block that key's withdrawal.
+Followers never heard the list, and a former leader kept an entry that had been taken back. A list that the offline CA has signed would have none of those faults, and has not been tried.
 
-**Cost.** Whoever has revoked a client at one end alone now gets a warning. Each end with TLS sends a small note a minute. Beyond 1,000 entries a list is only compared.
+**Cost.** Whoever has revoked a client at one end alone now gets a warning. Each end with TLS sends a small note a minute.
 
-**Tests.** `an_end_without_the_list_refuses_whom_the_other_has_revoked_and_both_say_so`, and the expected failure `nor_should_it_admit_them_before_it_has_heard_the_other`.
+**Tests.** `ends_whose_lists_differ_both_say_so...`, and the expected failure `an_end_without_the_list_should_refuse_whom_the_other_has_revoked`.

@@ -34,3 +34,5 @@ A namespace of process ids would end them all, but takes privileges, and breaks 
 ## Cost
 
 A program that a signal has ended shows as the exit status 128 plus that signal, as in a shell. The warden reads `/proc` ten times a second, and the command has one `unsafe` call.
+
+An independent test found that no group was tied under a limit of fewer than 556 descriptors. The places now fit the limit. Only that test's script shows it.

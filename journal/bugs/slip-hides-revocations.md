@@ -6,7 +6,7 @@
 
 **Cause.** The list was looked up in what the parser had recovered of the whole file.
 
-**Fix.** Each `revoked` outside a comment is parsed from where it begins.
+**Fix.** Each line whose key is `revoked` is also parsed by itself, with those that follow. An independent test showed that a first form, which searched for the word, missed a quoted key and took `unrevoked`. A slip inside the list can still hide it.
 
 **Test.** `no_slip_in_a_config_hides_its_revocations` in `crates/node/src/config.rs`.
 

@@ -15,4 +15,4 @@ An independent test read these, and found each as strict as before or stricter.
 Being *avoided* is all that this shows. Being *suspected* by the fourth drop is still an expected failure.
 
 **The stall among relays that hardly run is the model's.** On seed 2 the sender had no neighbour for 14 s. A modelled call fails unless its callee runs for the whole handshake, and these run for 4 ms at a time.
-A real call waits in the socket. Over the real transports none of 100 seeds missed, against 3 of 100 over the model. CI plays 24. The model is left as it is, since no rig is to be made kinder.
+A real call waits in the socket. Over the real transports none of 100 seeds missed, against 3 of 100 over the model. CI plays 24 of them, since all take three CPU-minutes. An independent test noted that this is looser than the test's first form. The model is left as it is, since no rig is to be made kinder.

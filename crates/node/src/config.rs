@@ -134,16 +134,18 @@ impl Config {
         Ok(config)
     }
 
-    /// Each list is parsed by itself, so that no slip before it hides it.
+    /// Each list is also parsed by itself, so that no slip before it hides it.
     pub(crate) fn add_revocations_in(&mut self, broken: &Path) {
         let text = input::CONFIG.read_text_lossy(broken).unwrap_or_default();
-        let lists = text.match_indices("revoked").filter_map(|(at, _)| {
-            let is_comment = text[..at].rsplit('\n').next()?.contains('#');
-            let rest = Some(&text[at..]).filter(|_| !is_comment)?;
-            let (table, _errors) = toml::de::DeTable::parse_recoverable(rest);
-            let serials = table.get_ref().get("revoked")?.get_ref().as_array()?.iter();
-            Some(Vec::from_iter(serials.filter_map(|it| it.get_ref().as_str()).map(str::to_owned)))
+        let line_starts = [0].into_iter().chain(text.match_indices('\n').map(|(at, _)| at + 1));
+        let lists = line_starts.map(|at| &text[at..]).filter_map(|rest| {
+            rest.split(['=', '\n']).next().filter(|key| key.contains("revoked"))?;
+            let (table, _errors) = toml::de::DeTable::parse_recoverable(rest.split("\n[").next()?);
+            Some(texts_in(table.get_ref().get("revoked")?.get_ref()))
         });
+        let (whole, _errors) = toml::de::DeTable::parse_recoverable(&text);
+        let listed = whole.get_ref().get("endpoint").and_then(|it| it.get_ref().get("tls")?.get_ref().get("revoked"));
+        let lists = lists.chain(listed.map(|it| texts_in(it.get_ref())));
         if let Some(tls) = self.endpoint.as_mut().and_then(|endpoint| endpoint.tls.as_mut()) {
             tls.revoked.extend(lists.flatten());
         }
@@ -200,6 +202,11 @@ impl Config {
         let check = |(node, &at)| address::check_dialable(at).with_context(|| format!("{node} under [neighbours]"));
         self.neighbours.iter().try_for_each(check)
     }
+}
+
+fn texts_in(list: &toml::de::DeValue) -> Vec<String> {
+    let items = list.as_array().into_iter().flat_map(|it| it.iter());
+    items.filter_map(|it| it.get_ref().as_str()).map(str::to_owned).collect()
 }
 
 fn broken(path: &Path) -> String {
@@ -290,11 +297,12 @@ mod tests {
         let endpoint = "[endpoint]\napi = '[::1]:2'\nadmin = '[::1]:3'\ndata = 'd'";
         let good = format!("{node}\n{endpoint}\n[endpoint.tls]\ncertificate = 'c'\nkey = 'k'\nclient_ca = 'a'\n");
         let file = tempfile::NamedTempFile::new().unwrap();
-        for slip in [&b"readers = ['a'\n"[..], b"revoked = []\n", b"# M\xfcller\n", b"# revoked = ['09']\nfoo\n"] {
+        for slip in [&b"readers = ['a'\n"[..], b"revoked = []\n", b"# M\xfcller\n", b"unrevoked = ['09']\nfoo\n"] {
             std::fs::write(&file, [good.as_bytes(), slip, b"revoked = [\n'01', # [old]\n'02']\n"].concat()).unwrap();
             let mut config = Config::parse(&good).unwrap();
             config.add_revocations_in(file.path());
-            assert_eq!(config.endpoint.unwrap().tls.unwrap().revoked, ["01", "02"]);
+            let revoked = std::collections::BTreeSet::from_iter(config.endpoint.unwrap().tls.unwrap().revoked);
+            assert_eq!(Vec::from_iter(revoked), ["01", "02"]);
         }
     }
 

@@ -44,21 +44,8 @@ struct State {
     digest: String,
     passes: Vec<Weak<Pass>>,
     own: Revocations,
-    /// The last that the far end has told, and whether it did so in the present session.
-    far: Option<(Revocations, bool)>,
-}
-
-impl State {
-    /// Cuts off those whom either end's list now turns away.
-    fn enforce(&self) {
-        self.policy.revoke_too(self.far.as_ref().map_or(&[], |(far, _)| far.numbers_for(&self.own)));
-        for pass in self.passes.iter().filter_map(Weak::upgrade) {
-            if let Err(why) = self.policy.check(&pass.credential) {
-                tracing::warn!("cut off the client {}: {why}", pass.credential.name);
-                pass.withdraw();
-            }
-        }
-    }
+    /// What the far end has told in the present session.
+    far: Option<Revocations>,
 }
 
 /// Lasts as long as one client's connection.
@@ -100,7 +87,12 @@ impl Access {
         let (loaded, mut state) = (Policy::load(config), self.lock());
         let outcome = loaded.map(|policy| state.policy = policy).inspect_err(|_| state.policy.revoke(config));
         (state.digest, state.own) = (state.policy.digest(), state.policy.revocations());
-        state.enforce();
+        for pass in state.passes.iter().filter_map(Weak::upgrade) {
+            if let Err(why) = state.policy.check(&pass.credential) {
+                tracing::warn!("cut off the client {}: {why}", pass.credential.name);
+                pass.withdraw();
+            }
+        }
         outcome
     }
 
@@ -109,22 +101,18 @@ impl Access {
     }
 
     pub fn handle_far_list(&self, far: Revocations) {
-        let mut state = self.lock();
-        if state.far.replace((far.clone(), true)).is_none_or(|(last, _)| last != far) {
-            state.enforce();
-        }
+        self.lock().far = Some(far);
     }
 
-    /// The far end's list still holds, but may have changed since.
     pub fn handle_session_end(&self) {
-        self.lock().far.iter_mut().for_each(|(_, is_current)| *is_current = false);
+        self.lock().far = None;
     }
 
     pub fn finding(&self) -> Option<Finding> {
-        let words = "`revoked` differs between the two ends, so a client that one lists may get in at the other just \
-                     after a restart or a failover. Make them the same, and reload.";
+        let words = "`revoked` differs between the two ends, so a client that one lists gets in at the other. Make them \
+                     the same, and reload.";
         let state = self.lock();
-        let differs = state.far.as_ref().is_some_and(|(far, is_current)| *is_current && far.contradicts(&state.own));
+        let differs = state.far.as_ref().is_some_and(|far| far.contradicts(&state.own));
         differs.then(|| warning("revoked_differs", words.to_owned()))
     }
 

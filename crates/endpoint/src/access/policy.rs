@@ -39,8 +39,6 @@ struct Trust {
     anchors: Vec<(CertificateDer<'static>, u64)>,
     /// Serial numbers, and SHA-256 fingerprints for where two authorities have given out the same number.
     revoked: Vec<String>,
-    /// The same, from the far end's list.
-    revoked_afar: Vec<String>,
 }
 
 /// What a client has shown.
@@ -64,12 +62,7 @@ impl Policy {
         let expiries = chain.iter().chain(&authorities).map(|der| Ok(expiry(&parse(der)?))).collect::<Result<_>>()?;
 
         let verifier = verifier_for(authorities.iter())?;
-        let trust = Arc::new(Mutex::new(Trust {
-            authorities,
-            anchors: Vec::new(),
-            revoked: Vec::new(),
-            revoked_afar: Vec::new(),
-        }));
+        let trust = Arc::new(Mutex::new(Trust { authorities, anchors: Vec::new(), revoked: Vec::new() }));
         let shared = trust.clone();
         let refusal = Box::new(move |chain: &[_], now| lock(&shared).refusal(chain, now));
         let mut server = ServerConfig::builder_with_provider(provider())
@@ -136,14 +129,7 @@ impl Policy {
     pub(super) fn revocations(&self) -> Revocations {
         let trust = lock(&self.trust);
         let authorities = BTreeSet::from_iter(trust.authorities.iter().map(|authority| &authority[..]));
-        Revocations::new(fingerprint(&scree_base::encode(&authorities)), BTreeSet::from_iter(trust.revoked.clone()))
-    }
-
-    /// In place of those that it was last given.
-    pub(super) fn revoke_too(&self, numbers: &[String]) {
-        let mut trust = lock(&self.trust);
-        trust.revoked_afar = numbers.to_vec();
-        trust.choose_anchors();
+        Revocations::new(fingerprint(&scree_base::encode(&authorities)), &BTreeSet::from_iter(trust.revoked.clone()))
     }
 
     /// Adds those entries of the config's list that are well formed.
@@ -164,10 +150,6 @@ fn lock(trust: &Mutex<Trust>) -> MutexGuard<'_, Trust> {
 impl Trust {
     fn revoke(&mut self, config: &TlsConfig) {
         self.revoked.extend(config.revoked.iter().filter_map(|serial| plain_serial(serial).ok()));
-        self.choose_anchors();
-    }
-
-    fn choose_anchors(&mut self) {
         let unrevoked = self.authorities.iter().filter(|it| !self.is_under_revoked(it, LINE_MAX));
         self.anchors = unrevoked.map(|it| (it.clone(), self.last_second(it, LINE_MAX))).collect();
     }
@@ -175,19 +157,21 @@ impl Trust {
     /// An authority expires with its issuer, which `client_ca` may list both as it was and as it has been renewed.
     fn last_second(&self, authority: &CertificateDer<'static>, depth: usize) -> u64 {
         let Ok(own) = parse(authority) else { return 0 };
-        let issuers = self.issuers_of(authority).filter(|_| depth > 0);
+        let issuers = self.issuers_of(authority).0.into_iter().filter(|_| depth > 0);
         issuers.map(|it| self.last_second(it, depth - 1)).max().unwrap_or(u64::MAX).min(expiry(&own).unix_s)
     }
 
     /// `client_ca` may list an intermediate authority beside its root.
     fn is_under_revoked(&self, authority: &CertificateDer<'static>, depth: usize) -> bool {
-        self.check_unrevoked(authority).is_err()
-            || depth > 0 && self.issuers_of(authority).any(|it| self.is_under_revoked(it, depth - 1))
+        let (issuers, are_proved) = self.issuers_of(authority);
+        let revoked = issuers.iter().filter(|it| depth > 0 && self.is_under_revoked(it, depth - 1)).count();
+        // Proved ones are certificates of one key, which counts while any of them does.
+        self.check_unrevoked(authority).is_err() || revoked > 0 && (!are_proved || revoked == issuers.len())
     }
 
     /// An authority keeps its name when it changes its key, so signatures choose among namesakes. Not every kind can be
-    /// checked, so all count if none holds.
-    fn issuers_of(&self, authority: &CertificateDer<'static>) -> impl Iterator<Item = &CertificateDer<'static>> {
+    /// checked, so all count if none holds. Also says whether they are proved.
+    fn issuers_of(&self, authority: &CertificateDer<'static>) -> (Vec<&CertificateDer<'static>>, bool) {
         let (mut signers, mut namesakes) = (Vec::new(), Vec::new());
         for der in &self.authorities {
             let (Ok(own), Ok(other)) = (parse(authority), parse(der)) else { continue };
@@ -200,7 +184,7 @@ impl Trust {
                 namesakes.push(der);
             }
         }
-        if signers.is_empty() { namesakes } else { signers }.into_iter()
+        if signers.is_empty() { (namesakes, false) } else { (signers, true) }
     }
 
     /// For a chain that would pass if no authority had expired, and nothing were revoked.
@@ -220,8 +204,7 @@ impl Trust {
     fn check_unrevoked(&self, certificate: &CertificateDer) -> Result<()> {
         let serial = plain_serial(&parse(certificate)?.raw_serial_as_string())?;
         let mut fingerprints = forms::of(certificate).flat_map(|form| plain_serial(&fingerprint(&form)));
-        let has = |number: &String| self.revoked.contains(number) || self.revoked_afar.contains(number);
-        let is_listed = has(&serial) || fingerprints.any(|it| has(&it));
+        let is_listed = self.revoked.contains(&serial) || fingerprints.any(|it| self.revoked.contains(&it));
         ensure!(!is_listed, "its certificate {serial} is revoked");
         Ok(())
     }

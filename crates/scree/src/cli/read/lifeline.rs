@@ -5,14 +5,14 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
-use rustix::process::{Pid, test_kill_process_group};
+use rustix::process::{Pid, Resource, getrlimit, test_kill_process_group};
 
 use super::family::{group_of, parent_of};
 
 /// Each takes two descriptors. Further groups die only if this process or the read is left to kill them.
-const PLACES: i32 = 128;
+const PLACES_MAX: i32 = 128;
 /// Beyond any that this process is likely to have inherited.
-const FIRST_DESCRIPTOR: i32 = 300;
+const FIRST_DESCRIPTOR_MAX: i32 = 300;
 
 /// By process group. Dropping them kills nobody.
 #[derive(Default)]
@@ -44,15 +44,16 @@ impl Lifelines {
     fn place_for(&self, leader: Pid) -> Option<i32> {
         let ancestors = std::iter::successors(parent_of(leader), |&it| parent_of(it));
         let places = ancestors.filter_map(|it| self.0.get(&group_of(it)?.as_raw_pid())).map(|it| it.place);
-        (places.max().map_or(0, |last| last + 1)..PLACES).find(|&place| self.0.values().all(|it| it.place != place))
+        (places.max().map_or(0, |last| last + 1)..room().1).find(|&place| self.0.values().all(|it| it.place != place))
     }
 }
 
 impl Lifeline {
     fn new(group: i32, place: i32) -> io::Result<Lifeline> {
         const F_SETSIG: libc::c_int = 10;
-        let ((reader, writer), last) = (io::pipe()?, FIRST_DESCRIPTOR + 2 * PLACES - 1);
-        let ends = [fcntl_dupfd_cloexec(reader, FIRST_DESCRIPTOR + place)?, fcntl_dupfd_cloexec(writer, last - place)?];
+        let (first, places) = room();
+        let ((reader, writer), last) = (io::pipe()?, first + 2 * places - 1);
+        let ends = [fcntl_dupfd_cloexec(reader, first + place)?, fcntl_dupfd_cloexec(writer, last - place)?];
         let lifeline = Lifeline { place, ends };
         for (command, argument) in [(F_SETSIG, libc::SIGKILL), (libc::F_SETOWN, -group), (libc::F_SETFL, libc::O_ASYNC)]
         {
@@ -70,6 +71,13 @@ impl Drop for Lifeline {
     fn drop(&mut self) {
         self.set(libc::F_SETFL, 0).ok();
     }
+}
+
+/// The first descriptor and the number of places, within this process's limit.
+fn room() -> (i32, i32) {
+    let limit = getrlimit(Resource::Nofile).current.and_then(|it| i32::try_from(it).ok()).unwrap_or(i32::MAX);
+    let first = FIRST_DESCRIPTOR_MAX.min(limit / 2);
+    (first, PLACES_MAX.min((limit - first) / 2))
 }
 
 #[expect(unsafe_code, reason = "no library offers F_SETOWN or F_SETSIG safely")]
