@@ -97,6 +97,7 @@ What those need to know:
 
 - [The long attack](long-attack.md). Verdicts outlive the corruption, so old blame shares one price.
 - [The steady state](steady-state.md). Where the time goes after a quarter of an hour, each target of speed with its result, and what stands in the way.
+- [The limits, at full size](limits-at-scale.md). Memory with eight streams, tickets, pruning and 256 readers, on 32 cores.
 - [Repeats](repeats.md). A shard in trouble leaves again by itself, and a block's pieces have one length.
 - [A layer that keeps promise 4](guarantee.md). Fixed rates, signed timetables, and turns with the fast router.
 - [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
