@@ -292,10 +292,10 @@ impl<R: Role> Watch<R> {
         let carrying = samples.routing.iter().flat_map(|routing| routing.lanes.concat());
         let troubled = mesh.iter().flat_map(|mesh| &mesh.troubled).map(|row| row.relay);
         let receiver = if window.is_some() { self.node.end().far_end() } else { Some(self.node) };
-        let is_far_end_alone = samples.survey.as_ref().is_some_and(|it| it.is_far_end_alone);
+        let is_far_end_group = samples.survey.as_ref().is_some_and(|it| it.is_far_end_group);
         let is_single = |node| match node == self.node {
             true => self.peers.is_none(),
-            false => is_far_end_alone || !self.papers.charter().is_group(node),
+            false => !is_far_end_group || !self.papers.charter().is_group(node),
         };
         let is_receiver_single = receiver.is_some_and(is_single);
         let summary = Summary {

@@ -22,9 +22,9 @@ pub struct Survey {
     pub silence_s: f32,
     /// In that silence it has signed a packet that does not open.
     pub misheard: bool,
-    /// What was last heard of the far end is no leader of a group, whatever the charter says.
+    /// What was last heard of the far end is a group's leader. The charter can name a group long before that.
     #[serde(skip)]
-    pub is_far_end_alone: bool,
+    pub is_far_end_group: bool,
     pub neighbours_up: usize,
     /// Handed in, and not yet acknowledged by the far end.
     pub undelivered_bytes: usize,
@@ -45,7 +45,7 @@ impl MeshEndpoint {
             starved: self.router.is_behind() || self.layer() != Layer::Fast,
             silence_s: self.silence(now).as_secs_f32(),
             misheard: self.misheard_at > self.heard_at,
-            is_far_end_alone: self.far_incarnation().is_some_and(|it| it.term().is_none()),
+            is_far_end_group: self.far_incarnation().is_some_and(|it| it.term().is_some()),
             neighbours_up: self.neighbours_up(now),
             undelivered_bytes: self.outbox.unacked_bytes(),
             lanes: self.sending_layer().paths(self),
