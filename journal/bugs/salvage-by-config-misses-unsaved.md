@@ -6,8 +6,9 @@
 
 **Cause.** `--config` read only the `.aside` files, which a sender makes only while it runs.
 
-**Fix.** Unless a process has locked the data folder, that and the anchor are read too.
+**Fix.** The data folder and the anchor are read too, unless the machine's admin address shows that it is the running sender of `--at`, or follows it.
+The first fix asked only whether a process had locked the folder. An independent test then had the same answer from a replaced machine that had booted again.
 
-**Test.** `the_config_of_a_stopped_sender_stands_for_its_data_folder_and_its_anchor` in `crates/scree/tests/plain/salvage.rs`.
+**Test.** `the_config_of_a_stopped_sender_stands_for_its_data_folder_and_its_anchor` and `so_does_that_of_a_sender_whose_process_runs_without_serving_the_stream` in `crates/scree/tests/plain/salvage.rs`.
 
-**Cost.** A replaced sender that still runs, and has yet to hear of that, must be stopped first.
+**Cost.** If the admin address cannot be asked, as when it is a wildcard under TLS, a log is read while it is written. That can fail, or warn of a torn end.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::net::SocketAddr;
 use std::ops::Deref;
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -117,6 +118,11 @@ impl Admins {
         }
     }
 
+    /// Asks an address that `--at` need not list.
+    pub fn ask_other(&self, address: SocketAddr) -> Result<Answer> {
+        self.each(&address.to_string())?.swap_remove(0).ask("/status?unshown", ANSWER_WAIT_MAX)
+    }
+
     /// Returns soon after the leader has answered.
     pub fn poll(&self) -> Result<Poll> {
         self.poll_within(STRAGGLER_WAIT_MAX)
@@ -132,7 +138,7 @@ impl Admins {
 
     fn gather(&self, straggler_wait: Duration) -> Result<Poll> {
         let (sender, outcomes) = mpsc::channel();
-        for (index, admin) in self.each()?.into_iter().enumerate() {
+        for (index, admin) in self.each(&self.at)?.into_iter().enumerate() {
             let (sender, address) = (sender.clone(), admin.address.to_string());
             let ask = move || drop(sender.send((index, address, admin.ask("/status?unshown", ANSWER_WAIT_MAX))));
             thread::Builder::new().spawn(ask)?;
@@ -152,9 +158,9 @@ impl Admins {
         Ok(poll)
     }
 
-    fn each(&self) -> Result<Vec<Admin>> {
+    fn each(&self, at: &str) -> Result<Vec<Admin>> {
         let tls = self.tls.load()?;
-        let addresses = Address::parse_list(&self.at, tls.is_some())?;
+        let addresses = Address::parse_list(at, tls.is_some())?;
         let mut config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).max_redirects(0);
         if let Some(tls) = &tls {
             config = config.tls_config(tls_config(&tls.checked()?)?);

@@ -1,6 +1,7 @@
 //! `scree salvage`
 
 use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -13,10 +14,10 @@ use scree_node::layout::{stream_folder, stream_of};
 use scree_node::process::printable;
 use scree_node::{Config, folder, output};
 use scree_stream::salvage::{self, Fate, Offer, Reply, Strand};
-use scree_stream::{Leftovers, MAIN, Message, Role, StreamId};
+use scree_stream::{Leftovers, MAIN, Message, Role, State, StreamId};
 use serde_json::{Value, json};
 
-use super::admin::{Admin, Admins};
+use super::admin::{Admin, Admins, Answer};
 use super::json_lines::of_bytes;
 use super::say;
 use super::scope::{note_others, stream_name};
@@ -26,8 +27,8 @@ const LOOK_GAP: Duration = Duration::from_millis(100);
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("source").required(true).multiple(true)))]
 pub struct Salvage {
-    /// The config.toml of the sender machine whose status says `set_aside`. It may keep running. If it has stopped, its
-    /// data folder and its anchor are read too
+    /// The config.toml of the sender machine whose status says `set_aside`. It may keep running. Unless it serves the stream,
+    /// its data folder and its anchor are read too
     #[arg(long, group = "source")]
     config: Option<PathBuf>,
     /// The data folder or the anchor of a sender machine that has stopped, or an `.aside` file. Nothing there is changed
@@ -115,18 +116,29 @@ impl Salvage {
         Ok(())
     }
 
-    /// A sender that runs has set aside all that it will not deliver. One that has stopped has had no chance to.
+    /// A machine that serves the stream has set aside all that it will not deliver. Any other may have had no chance to.
     fn read_machine(&self, config: &Path, leftovers: &mut Leftovers) -> Result<SetAside> {
         let config = Config::load(config)?;
         note_others(self.stream.as_deref(), config.endpoint()?.streams.keys());
         let stream = config.stream(self.stream.as_deref().unwrap_or(MAIN));
         let set_aside = SetAside::read(&stream.config()?, leftovers)?;
-        if !folder::is_locked(&set_aside.folder) {
+        if !folder::is_locked(&set_aside.folder) || !self.is_serving(config.endpoint()?.admin) {
             for path in [&set_aside.folder, &stream.anchor()?] {
                 leftovers.add_folder(view(path)?).with_context(|| format!("cannot read {}", path.display()))?;
             }
         }
         Ok(set_aside)
+    }
+
+    /// Whether the process at that address is the running sender of `--at`, or follows it. A replaced one may run too.
+    fn is_serving(&self, admin: SocketAddr) -> bool {
+        let (Ok(own), Ok(end)) = (self.admins.ask_other(admin), self.admins.ask_for_end()) else { return false };
+        let view = |it: &Answer| it.status.summary.group.as_ref().map(|it| (it.leader, it.term, it.roster_serial));
+        let is_with_it = match own.status.state {
+            State::Running => own.status.epoch == end.status.epoch,
+            state => state == State::Following,
+        };
+        is_with_it && end.status.state == State::Running && view(&own) == view(&end)
     }
 
     /// The chosen stream's folder, if `path` is one of `main`'s that has it.

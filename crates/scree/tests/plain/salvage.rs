@@ -101,6 +101,20 @@ fn the_config_of_a_stopped_sender_stands_for_its_data_folder_and_its_anchor() {
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\nopen 1\nopen 2\n");
 }
 
+/// It cannot know whether it has been replaced.
+#[test]
+fn so_does_that_of_a_sender_whose_process_runs_without_serving_the_stream() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    FIRST_RELAYS.into_iter().for_each(|relay| mesh.kill(relay));
+    accept_unsaved(&mesh, "sender", ("--resume desk", "open 1\nopen 2\n"), 3);
+    mesh.kill("sender");
+    mesh.start("sender");
+    let salvage = format!("salvage --config sender/config.toml {}", mesh.at(&["sender"]));
+    let listed = mesh.succeed(&salvage, "");
+    assert!(listed.contains("desk") && listed.contains("messages 1 to 2"), "{listed}");
+}
+
 /// The file that was still being written has no positions in its name.
 #[test]
 fn a_message_that_has_rotted_is_not_passed_over_in_silence_and_gets_in_from_the_anchor() {
