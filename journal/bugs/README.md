@@ -5,7 +5,7 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those that are filed as limits, and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+Worst first: **11 losses, 8 wrong answers and 8 security holes,** with those that are filed as limits, and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
 [The lesser ones, case by case](case-by-case.md), have their figures. [Where the mending stands](../mending-0.6.0.md) says what has been checked since 0.6.0, and what has not.
 
 | kind | bug | test | next |
@@ -28,6 +28,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | wrong | [a new librdkafka group that loses its partition jumps to an end](librdkafka-restarts-a-partition-after-a-late-end.md) | `LATE_END` in `tests/test_kafka_starts.py` | mended for groups in `readers` |
 | wrong | [a consumer with a new Kafka group's `client.id` is told that group's older end](new-kafka-group-gives-others-an-old-end.md); **new with a fix** | `readers/kafka-new-group-gives-others-an-old-end.py` | a mend made groups skip, and was undone; the old bug, [a skipped backlog](new-kafka-group-skips-an-outages-backlog.md), was worse too |
 | wrong | [a tunnel that is frozen with its clock delivers old bytes](tunnel-delivers-old-bytes.md) | **none** | no program can see such a freeze |
+| wrong | [the backup of a member that lags passes](backup-of-a-lagging-member-passes.md), if it hears its leader | **none** | not tried; it must wait for what the leader had committed |
 | wrong | [a backup of format 6 that lacks `main` passes `--verify`](verify-passes-a-damaged-backup.md) | **none** | it looks like one of a single stream |
 | security | [an endpoint from a snapshot, or from a backup of 0.6.0, trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_it_comes_from_a_snapshot_meanwhile` | mended for copies; a snapshot has a restart's bytes |
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | `an_upgrade_ends_a_fork_that_the_endpoint_had_taken` | only a warning, `membership_unproven` |
@@ -290,6 +291,7 @@ A bug is fixed unless it is [listed above](#open).
 - [The rollback's runbook made a gateway skip commands, and a refused gateway did not show](rollback-runbook-skips-commands.md)
 - [The status gave out a lower bound as the way back, so commands were repeated](way-back-was-only-a-bound.md)
 - [`scree salvage --config` missed a stopped sender's unsaved messages](salvage-by-config-misses-unsaved.md)
+- [Steps of the manual failed at the way back, and could wipe the live senders](unsafe-steps-after-a-rollback-or-a-move.md)
 - [`scree salvage` refused a member's anchor](salvage-refuses-a-members-anchor.md)
 - [Rot after a file's last record was never mended](rot-after-the-last-record-is-never-mended.md)
 - [A run of 3% was beyond a short file's parity](run-of-3-percent-in-a-short-file.md)

@@ -293,7 +293,8 @@ pub fn advise(way_back: WayBack, place: &str) -> String {
         true => format!("It is to go back to {place}, if it is further."),
         false => format!(
             "Only its store shows how far it has had the present stream: keep that up to the last of its marks that \
-             `scree read --after` takes, and give that mark to `scree confirm`. No message up to {place} is in doubt."
+             `scree read --after` takes, and give that mark to `scree confirm`, without the fencing token after \
+             its second colon. No message up to {place} is in doubt."
         ),
     }
 }
