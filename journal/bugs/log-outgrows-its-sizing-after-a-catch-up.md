@@ -10,6 +10,13 @@
 
 Keeping only what the delayed readers have yet to read is not enough, since a reader that stalls has yet to read it all.
 
+An independent test of that fix found two losses for a held reader without a name. Neither was released.
+
+- **The window was the receiver's,** and the backlog is as large as the sender's. The leeway is now at least the backlog that arrived.
+  Test: `the_leeway_covers_a_backlog_that_exceeds_this_ends_window` in `receiver/grace.rs`.
+- **A backlog that arrived after readers were let go counted as growth.** A full window so cut the minute to a second. Only what follows the backlog counts now.
+  Test: `only_what_follows_the_backlog_shortens_the_leeway`.
+
 A first version told the sender higher limits in place of the hold. The simulator refuted that within 400 seeds: the sender went on by its own limits, so what the receiver kept for its readers had one copy.
 
 **Still open.** A sender with only `keep_seconds`, or with a lower `keep_bytes` than the receiver's, still exceeds its sizing by up to a minute of the stream. The status does not tell it why it is to hold.
