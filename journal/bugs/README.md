@@ -66,7 +66,7 @@ Worst first: **11 losses, 7 wrong answers and 8 security holes,** with those tha
 | small | [droppers are suspected late, and a thief of its key can get a relay suspected](../accused-and-witnesses.md) | `every_such_dropper_is_suspected_by_its_fourth_drop` | partly mended |
 | small | [the relays' states miss a lone lossy relay, a gang that serves checks, and a provider that has all of an end's neighbours](../whom-to-call.md) | **none** | |
 | small | [an idle stream takes 6 GB a day while packets are being lost](../rest.md), and [a TCP flow beside a backlog gets 25 to 37%](../bad-links.md) | **none** | |
-| small | [pruned files come back as unproven](pruned-files-come-back-as-unproven.md) | **none** that is expected to fail | a story did not show it |
+| small | [pruned files come back as unproven](pruned-files-come-back-as-unproven.md) | `a_backup_over_a_folder_brings_no_pruned_files_back_as_unproven` | a story did not show it |
 | small | [the budgets and four million names exceed 2 GB](budgets-add-up-to-over-2-gb.md) | `the_budgets_leave_room_for_the_most_names` | mended up to 2.5 million; the checkpoints' copies must shrink |
 | small | [a cold group's drain is lost with all its folders](group-forgets-a-drain-with-its-folders.md) | `an_order_to_a_cold_group_outlasts_its_data_folders` | |
 | small | [a stray sender pauses the stream for two handshakes](stray-sender-holds-up-the-stream.md) | `nor_does_that_one_beside_a_sender_that_is_slow_to_claim` | partly mended |
