@@ -5,7 +5,7 @@ who did not write the fix tried to break it. [Checking the promises](../checking
 
 ## Open
 
-Worst first: **11 losses, 8 wrong answers and 8 security holes,** with those that are filed as limits, and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
+Worst first: **14 losses, 8 wrong answers and 8 security holes,** with those that are filed as limits, and then the stops and the paths. Each test that is named is expected to fail. Scripts are in `tests/open_bugs`.
 [The lesser ones, case by case](case-by-case.md), have their figures. [Where the mending stands](../mending-0.6.0.md) says what has been checked since 0.6.0, and what has not.
 
 | kind | bug | test | next |
@@ -15,6 +15,7 @@ Worst first: **11 losses, 8 wrong answers and 8 security holes,** with those tha
 | loss | [the newest evidence goes with a single sender's machine](evidence-goes-with-the-senders-disk.md) | `and_those_that_it_has_listed_while_the_receiver_was_away` | only under a warning, since [the silent cases are mended](evidence-is-lost-without-a-warning.md) |
 | loss | [a Kafka consumer that reconnects while it asks for the latest offset begins late](../readers-starts.md) | `test_a_kafka_consumer_that_reconnects_is_told...` | nothing in its second question shows that it is a repeat |
 | loss | [after a rollback, a look still frees a pipeline whose client is of 0.6.0](look-frees-a-pipeline.md), or plain gRPC without `from_store` | **none** | mended for this version's clients, at the cost of a refusal before the first confirmation |
+| loss | [unproven messages age, so a late `scree vouch` prunes their only copy](late-vouch-prunes-the-only-copy.md) | `storage/vouch-after-keep-seconds-deletes-the-only-copy.py` | not tried |
 | loss | [what only a single receiver keeps has one copy while the status is 0](single-copy-passes-for-redundant.md) | **none** that fails | the status names it, and the scan fails |
 | loss, as a limit | [a cut-off sender, or a replaced majority, accepts what is never output](replaced-majority-accepts-what-is-never-saved.md) | `nor_should_it_if_a_config_goes_back_too` | it was never reported as saved, and can be salvaged |
 | loss, as a limit | [both ends are restored together](../../docs/promises.md#limits-of-any-system), and give saved positions to other messages | `operator/both-ends-restored-whole-reuse-positions.py` | [designed](both-ends-restored-whole.md), and not built |
@@ -29,7 +30,7 @@ Worst first: **11 losses, 8 wrong answers and 8 security holes,** with those tha
 | wrong | [a new librdkafka group that loses its partition jumps to an end](librdkafka-restarts-a-partition-after-a-late-end.md) | `LATE_END` in `tests/test_kafka_starts.py` | mended for groups in `readers` |
 | wrong | [a consumer with a new Kafka group's `client.id` is told that group's older end](new-kafka-group-gives-others-an-old-end.md); **new with a fix** | `readers/kafka-new-group-gives-others-an-old-end.py` | a mend made groups skip, and was undone; the old bug, [a skipped backlog](new-kafka-group-skips-an-outages-backlog.md), was worse too |
 | wrong | [a tunnel that is frozen with its clock delivers old bytes](tunnel-delivers-old-bytes.md) | **none** | no program can see such a freeze |
-| wrong | [the backup of a member that lags passes](backup-of-a-lagging-member-passes.md), if it hears its leader | **none** | not tried; it must wait for what the leader had committed |
+| wrong | [the backup of a member that lags passes](backup-of-a-lagging-member-passes.md), if it hears its leader | `operator/backup-of-a-lagging-member-passes.py` | not tried; it must wait for what the leader had committed |
 | wrong | [a backup of format 6 that lacks `main` passes `--verify`](verify-passes-a-damaged-backup.md) | **none** | it looks like one of a single stream |
 | security | [an endpoint from a snapshot, or from a backup of 0.6.0, trusts retired keys](restored-endpoint-trusts-a-retired-key.md), if no honest neighbour answers in 3 s | `nor_if_it_comes_from_a_snapshot_meanwhile` | mended for copies; a snapshot has a restart's bytes |
 | security | [a fork of 0.4.0 stays if it was taken before the upgrade](fork-without-digests-revives-a-key.md) | `an_upgrade_ends_a_fork_that_the_endpoint_had_taken` | only a warning, `membership_unproven` |
@@ -98,7 +99,7 @@ Worst first: **11 losses, 8 wrong answers and 8 security holes,** with those tha
 **Suspected or seen once, and without a test:**
 
 - Seeds 8589935233 ("pruned early", by 5 ms) and 8589935678 (stalled as `Unvouched`) of the trial failed at 218ece08. Neither was traced.
-- By reading: `is_cramped` stays set after room returns, so a later stall of the backfill might let messages age. A receiver that cannot read its own only copy lets it age. `scree vouch` after `keep_seconds` prunes the only copy at once, and says so only afterwards.
+- By reading: `is_cramped` stays set after room returns, so a later stall of the backfill might let messages age. A receiver that cannot read its own only copy lets it age.
 - By reading: a node that starts itself again takes a config that is cut short but parses. Spare UDP ports have no filter for floods. Behind a gRPC proxy, a client may stay at a former leader. `scree scan` judges the single copy by a status from before its reading.
 - Seen once: two restarts during a growth from three to five stopped the group; an overrule of a second stream failed with "leads no group"; a stream stayed stopped after both ends were restored from before its `stream add`.
 - `a_backup_under_load...` failed with "changes faster than it can be copied" at a load of over 100 on eight cores, before and after the fixes to backups.
