@@ -190,6 +190,7 @@ def test_single_ends_are_upgraded_and_one_grows(desk):  # noqa: F811
         operator.follow("Upgrade")
     except AssertionError as failure:
         if "results_thread_main" in str(failure):
+            clients.check()
             pytest.xfail("Ansible has crashed between two batches; see docs/known-issues.md")
         raise
     for machine in operator.machines.values():

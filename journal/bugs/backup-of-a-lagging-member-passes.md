@@ -6,4 +6,4 @@
 
 **Cause.** `is_current` in `crates/group/src/replica/mod.rs` is set once after a start, and `crates/endpoint/src/watch/backups.rs` takes it for having caught up.
 
-**Next.** Answer once the member has synced what its leader had committed at the question. No fix has been tried, and there is no test.
+**Next.** Answer once the member has synced what its leader had committed at the question. No fix has been tried. `tests/open_bugs/operator/backup-of-a-lagging-member-passes.py` is expected to fail.

@@ -4,4 +4,4 @@
 
 At that point the test now demands that the members' warning has gone and the ends' is there. It then gives the senders the same list, and demands the status of 0. All other steps are the same.
 
-The ends' own test first demanded that one end refuse whom the other lists. It now demands the opposite, since that fix was undone as a hole. The expected failure still demands the refusal. Nobody else has read this last change.
+The ends' own test first demanded that one end refuse whom the other lists. It now demands the opposite, since that fix was undone as a hole. The expected failure still demands the refusal.

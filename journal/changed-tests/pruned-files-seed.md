@@ -7,4 +7,4 @@ Seed 8589934618 shows [an open bug](../bugs/pruned-files-come-back-as-unproven.m
 `a_backup_over_a_folder_brings_no_pruned_files_back_as_unproven` plays that seed unchanged, and expects the violation "positions 17 to 183 are unproven".
 Another violation fails that test, and so does a pass. The run ends at the violation, so the rest of that seed is not checked.
 
-No second reader has checked this change yet.
+A second reader has confirmed that, and notes that the seed passed at 218ece08, so the bug may be a regression.
