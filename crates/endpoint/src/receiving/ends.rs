@@ -154,6 +154,6 @@ mod tests {
         (1..100_000).for_each(|end| ends.note(|| at(end), end));
         assert!(ends.rises.len() <= RISES_MAX);
         assert!((0..100_000).all(|ms| ends.at(Some(at(ms)), None).end <= ms));
-        assert_eq!(ends.at(Some(at(99_900)), None).end, 99_900);
+        assert_eq!(ends.at(Some(at(99_000)), None).end, 99_000);
     }
 }

@@ -449,6 +449,7 @@ fn the_end_of_a_rotation_by_hand_holds_an_endpoint_that_is_restored_but_none_tha
 #[test]
 fn a_restored_group_gives_nothing_new_to_its_own_member_that_was_retired_by_hand() {
     let (mut mesh, [restored @ .., stolen]) = (groups_with_an_office(), RECEIVERS);
+    wait_until("it has the first", || mesh.status(stolen)["synced_through"] == 1);
     restore_beside_a_stolen_member(&mut mesh, |_| {});
     wait_until("they say so", || {
         restored.iter().all(|it| mesh.status(it)["findings"][0]["reason"] == "membership_behind")
@@ -496,6 +497,7 @@ fn keep_a_message_from_a_stolen_member(theft: Theft, silent: &[&str], time: Dura
     mesh.succeed("send", &format!("{}\n", "x".repeat(60_000)).repeat(if theft == Theft::Paused { 300 } else { 0 }));
     mesh.succeed("send", "last\n");
     let last = RECEIVERS[..2].iter().filter_map(|it| mesh.status(it)["synced_through"].as_u64()).max();
+    assert!(last > Some(1));
     restore_beside_a_stolen_member(&mut mesh, |mesh| {
         silent.iter().for_each(|relay| mesh.signal(relay, Signal::STOP));
         match theft {
